@@ -146,6 +146,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
 | [slowing-down-and-not-refusing](slowing-down-and-not-refusing.md) | The gateway reads more slowly when it is short of memory, and sends nothing without a quorum. | Holds |
 | [kafkajs-without-guesses](kafkajs-without-guesses.md) | A pause no longer counts as a lost answer, and what Kafka's own broker does to kafkajs. | Holds |
+| [outside-the-promises](outside-the-promises.md) | Which cases take more than f faults or are the client's own doing, with runs on Kafka's own broker. | Holds |
 | [what-kafkajs-does-not-say](what-kafkajs-does-not-say.md) | Why no gateway can tell some of kafkajs's retries from new sends. | Holds |
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
 | [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |

@@ -626,7 +626,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-705](bug-ops-705.md) | OPS-705: an old publisher's messages were logged but never acknowledged |
 | [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up (open as a halt beyond 100,000 bases) |
 | [bug-core-803](bug-core-803.md) | CORE-803: an abandoned replacement kept groups from being added |
-| [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks (open) |
+| [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks |
 | [bug-ops-1406](bug-ops-1406.md) | OPS-1406: a plan keeps a log that nobody can serve |
 | [bug-ops-1408](bug-ops-1408.md) | OPS-1408: a second recovery kept the batches of a lost topic |
 | [bug-kb-6](bug-kb-6.md) | KB-6: liars disputed or misstated what an earlier recovery kept |

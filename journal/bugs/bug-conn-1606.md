@@ -26,3 +26,5 @@ Without the timeouts, `mirror` fails with 1,651 copies of 1,500 records. `connec
 A second model read the argument above and agreed. Since only settings have changed, the bug stays on the list of open ones. It has no marked test, because `./check` runs neither program.
 
 **Cost.** While no gateway runs, a worker that is told to stop may wait for one. A task that hangs holds up its worker's rebalance.
+
+**How it left the list.** [A second check](../outside-the-promises.md) killed MirrorMaker, which copied 300 of 400 records again both to Kafka's own broker and to the gateway. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aNewProducersRecordIsLoggedThoughAnEarlierProducerHasLoggedTheSameBytes` holds the contract.

@@ -28,6 +28,8 @@ So what remains is a record that was placed before its gateway could know of the
 
 **Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the closed connection, and `OneGroupDownTest#aGatewayThatIsCutOffFromGroupZeroLearnsOfAGrowthFromTheTopicsOwnGroup` fails without the last fix. What is left has a marked test in `OpenBugsTest`.
 
+**How it left the list.** [A second check](../outside-the-promises.md) found that it needs more than f members out of the gateway's reach, and that a Kafka broker which is cut off does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `TopicsAsToldTest#aGatewayGivesAnOldCountOfPartitionsOnlyWhileMoreThanFMembersAreOutOfItsReach` has taken the marked test's place.
+
 ## Seed 201006
 
 In one run of seven members on e5fc271fd, group 0 halted 9 s after a growth. librdkafka's producers failed 293 records as being for an unknown partition, and 3,341 more after the recovery. None was logged.

@@ -17,3 +17,5 @@ An app-wide ID was tried, which would also fence a holder with other keys. `Regi
 **What is left, and why no fix is possible.** Such a batch overtakes nothing of its own producer, unless the successor has other keys, or one of the two was sending without the claim. But it can follow other producers' newer records. The slice was signed while its gateway held the claim, and has left that gateway, so only the partition's members can stop it. They must all judge it alike, and so by their own partition's log, which knows nothing of a takeover in another. To log a fence in each of thousands of partitions would make a takeover wait for every group of nodes. A deadline in the slice would have to allow for clocks that are 30 s apart, while a takeover takes 2.5 s. And neither would end the harm, which needs no takeover: any send that has timed out, a native one too, can be logged after another publisher's later one.
 
 **Test.** `RetriesAndTakeoversTest.aReplacedGatewayDoesNotLogWhatLayInItsSockets` and `norWhatWasOnItsWayWhenItWasCutOff`. What is left has a marked test in `OpenBugsTest`.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aBatchWithAnUnknownOutcomeMayBeLoggedOnceBehindAnotherProducersNewerOne` has taken the marked test's place.

@@ -40,3 +40,5 @@ A certificate in the last view before the recovery would have needed no proof of
 The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md). Sealed messages stay sealed.
 
 **Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. `BeforeTheRotTest`, whose case with a change of view is marked as expected to fail. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that it takes more than f faults. It is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults). `BeforeTheRotTest#ifTheLeaderHasChangedWithinTheRottenBlockAllOfItIsShownAsALossAndTheEarlierBlockIsKept`, with `LockAboveDamageTest#anIntactBatchBehindOneThatNobodyHoldsIsGivenUpAndShownAsALoss`, has taken the marked test's place.

@@ -1,4 +1,4 @@
-# KB-5: a recovery's signers must choose between two rival locks (open)
+# KB-5: a recovery's signers must choose between two rival locks
 
 **Found by.** A model that listed the known bugs from the documents and the code.
 
@@ -20,3 +20,5 @@ Both stay within f liars, and leave the very same folder. The two batches claim 
 | Demand the COMMIT votes too | The backup may be from just before they came, and a lock must be kept even so. |
 
 **Test.** `RivalLockInAReportTest#theAuthoritiesNeedNotGuessWhichOfTwoLocksWasAcknowledged`, marked as expected to fail.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that it takes more than f faults. It is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults). `RivalLockInAReportTest#ofTwoRivalLocksThePlanKeepsTheOneWhoseReportTheAuthoritiesLeaveIn` has taken the marked test's place.

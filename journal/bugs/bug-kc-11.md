@@ -19,3 +19,5 @@ Where it cannot write there, it uses the user's folder for state. A command that
 **What no client can tell.** An app that stores nothing starts each time with the same bytes. Thieves who hold a quorum of its roster's keys, and cut it off from the honest members, can send it exactly what the true exchange sent before the change. Whatever it accepted at its first start it must accept again.
 Storing the roster in the exchange does not help, since the thieves answer that question too. An expiry date on rosters would only shorten the window, and would stop every app of an exchange whose keys never change.
 `ClientOneChangeBehindTest#anAppThatCanStoreNothingStillKnowsOfTheLastChangeAfterARestart` is marked.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that it takes more than f faults. It is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults). `ClientOneChangeBehindTest#aRestartedAppThatCanStoreNothingMarksAForgeryAndTakesNoneOnceItsRosterIsUpdated` has taken the marked test's place.

@@ -17,7 +17,7 @@ Five tests had a new client publish while no quorum answered, to scripted member
 
 **Cost.** Each publisher asks group 0 at its start. While that is silent, its first message to another group comes 2 s later. An app that may reach only its home cannot begin while the members take over a second to answer one another.
 
-**What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it.
+**What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it. That takes more than f liars, so it is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults), with a passing test in `EncryptedTopicTest`.
 
 **An added group that a recovery has lost whole.** It can go on running, with a plain topic whose name an encrypted one has taken. Nobody who creates a topic knows of that group, and while group 0 is out of reach every answer is the same as in a plain outage.
 So the client has no fact, and must wait for one. An app that may use encrypted topics now takes no added group's word that a topic is plain, until a quorum of group 0 has once confirmed that very placement. It stores that beside its profile.

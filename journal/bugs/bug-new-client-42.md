@@ -1,6 +1,6 @@
 # NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival
 
-Where a member has kept a lock on the message, it has no fix, since P1 and P4 allow no other answer. That form stays a [known issue](../../docs/known-issues.md), with a marked test. Where a member has kept only the slice, it is fixed.
+Where a member has kept a lock on the message, it has no fix, since P1 and P4 allow no other answer. Where a member has kept only the slice, it is fixed.
 So is the form in which the publisher knew its number to be taken: see [NEW-CLIENT-50](bug-new-client-50.md).
 
 **How it shows.** A developer found it with random runs of several processes of one ID against scripted members. A process signs a slice for a number that it takes to be free. The message fails with `SEQUENCE_CONFLICT` or `FENCED`, on a true proof that another slice has its place.
@@ -45,3 +45,5 @@ It replaces a test that asked for the lock to be dropped, which would lose the a
 
 **In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely the form with a lock. The trace shows a batch with the message, locked before a recovery that gave it up.
 The new log grew to height 21. A later recovery lost that log and went back to the first branch, and the batch was then certified. The trace does not show the denial. By elimination it was a conflict or a fencing in the log that was lost.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that it takes more than f faults. It is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults). `LostTopicTest#aReportedLockUndoesADenialOnlyIfNoReportHasTheRival` has taken the marked test's place.

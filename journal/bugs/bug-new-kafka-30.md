@@ -1,6 +1,6 @@
 # NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed
 
-This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+This is no longer listed as a bug, as the end of this page explains.
 
 It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-20](bug-new-kafka-20.md), and the author of that fix found it by reading.
 
@@ -26,7 +26,9 @@ A send that the app has begun meanwhile can overtake it, as kafkajs itself lets 
 
 **How it ended.** The rules from pauses were deleted, so the double now follows every answer that is given up unnoticed. The producer goes on afterwards. `MovedRetriesTest#aRetryThatMovesAfterAnUnnoticedLossIsLoggedAgainAndNoLaterRecordIsLost` and `#oneThatStaysInItsPartitionIsLoggedOnce` hold what is promised.
 
-**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+**Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
 
 **A topic of one partition** had no marks for such records, so any lost answer doubled them if it grew before the retry. kafkajs's requests now have a mark there too, for a second round trip. `UnnamedLibrary` knows kafkajs by its version of the request and by a field that it fills with 0, so Python's clients do not pay.
 One record is then led back. Several are never again dealt to one partition, so their send fails aloud. `KafkajsThroughFaultsTest#withoutItRecordsWithoutAKeyAreNotDoubledWhenATopicOfOnePartitionGrows` runs the real kafkajs, and shows a double in both stories without the fix.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aRetryThatKafkajsMovesAfterGivingUpUnnoticedIsLoggedOnceInEachOfItsPartitions` has taken the marked test's place.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other
 
-This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+This is no longer listed as a bug, as the end of this page explains.
 
 It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
 
@@ -13,6 +13,6 @@ However many tries the gateway asks for, as many events look the same, and each 
 
 **Test.** `KafkajsRetryTest#norIsOneThatTheAppHasStampedWithThePresentTime`, which is marked as expected to fail.
 
-**How it ended.** `KafkajsRetryTest#oneThatTheAppHasStampedWithThePresentTimeIsAndTheLogKeepsTheFirstTimestamp` holds what is promised.
+**Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
 
-**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `KafkajsRetryTest#twoEqualEventsWithPresentTimestampsUnderOneNumberAreBothLoggedWithTheFirstTimestamp` has taken the marked test's place.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key
 
-This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+This is no longer listed as a bug, as the end of this page explains.
 
 It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
@@ -31,4 +31,6 @@ So can a true retry that runs out of tries before it comes round, as in [NEW-KAF
 
 Since the fix of [NEW-KAFKA-94](bug-new-kafka-94.md) a new gateway knows where the records went, which ends the third case.
 
-**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+**Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aRetryThatKafkajsMovesAfterGivingUpUnnoticedIsLoggedOnceInEachOfItsPartitions` has taken the marked test's place.

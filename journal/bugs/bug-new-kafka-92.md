@@ -1,6 +1,6 @@
 # NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too
 
-This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+This is no longer listed as a bug, as the end of this page explains.
 
 It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
@@ -36,4 +36,6 @@ It costs a mark for each producer, which is written every five minutes. A produc
 
 What is left is a late try behind a late question for the partitions, which is marked. The producer also has no mark if it has been silent for over ten minutes, or if its app has used half of its room for marks.
 
-**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+**Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aLateTryOfKafkajsIsLoggedBesideItsRetryOnlyBehindALateQuestionForThePartitions` has taken the marked test's place.

@@ -15,3 +15,5 @@ A partitioner that goes by the key is not affected, and nor are records that dif
 Since the fix of [NEW-KAFKA-94](bug-new-kafka-94.md) it also follows a change of gateways, and if the topic has grown meanwhile the fourth try is refused too.
 
 **Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+
+[A second check](../outside-the-promises.md) ran it on Kafka's own broker, which takes the send. So it stays a bug. The sends that overtake it are ones that the app has not awaited, and kafkajs reorders those with no fault on Kafka too.

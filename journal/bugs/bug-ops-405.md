@@ -20,3 +20,5 @@ Its first version took one batch for each height, as a model found by reading. I
 An app's receipt can prove the topic's name and place, by a checkpoint of the governance log. That is not enough to bring the topic back: every node replays that log's batches, and a checkpoint holds only hashes of them. Nor would it show a later change of the rights.
 
 **Test.** `BackupWithColdHistoryTest.aLostTopicLeavesTheStoresAfterTheDefaultRetention`, `ColdFolderTest.aRecoveryFindsAPartitionByItsSegmentsAlone`. `BackupWithColdHistoryTest.aTopicIsKeptWhoseSegmentsAloneHaveSurvived` is marked as a known bug.
+
+**How it left the list.** [A second check](../outside-the-promises.md) found that it takes more than f faults. It is now in [the threat model](../../docs/threat-model.md#cases-that-take-more-than-f-faults). `BackupWithColdHistoryTest#aTopicThatIsNewerThanAllBackupsIsKeptIfAndOnlyIfAStoreHoldsItsCreation`, with `LevelTwoSamplesTest#afterTheLossOfEveryDiskColdHistoryIsShownAsALossAndAllItsMessagesAreRescued`, has taken the marked test's place.

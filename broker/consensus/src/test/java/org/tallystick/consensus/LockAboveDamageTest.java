@@ -24,7 +24,6 @@ import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -75,18 +74,15 @@ class LockAboveDamageTest {
         assertThat(outcome.losses()).isEmpty();
     }
 
+    /** KB-4. Every copy of the second batch is gone, and a log has no gaps (P2). */
     @Test
-    void otherwiseItIsALossAndNoBase() throws InvalidProofException {
+    void anIntactBatchBehindOneThatNobodyHoldsIsGivenUpAndShownAsALoss() throws InvalidProofException {
         RecoveryPlanner.Outcome outcome = planWith(0);
 
         assertThat(outcome.losses()).containsExactly(new RecoveryPlan.Loss(PARTITION, 1, 3));
         assertThat(outcome.unproven()).isEmpty();
-    }
-
-    @Test
-    @KnownBug("KB-4")
-    void theIntactBatchIsKeptEvenThen() throws InvalidProofException {
-        assertThat(planWith(0).bases().givesUp(lock.leaf())).isFalse();
+        assertThat(outcome.bases().givesUp(lock.leaf())).isTrue();
+        assertThat(outcome.bases().givesUp(log.getFirst().certificate().leaf())).isFalse();
     }
 
     /** OPS-1403. */

@@ -31,7 +31,6 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -206,7 +205,7 @@ class LostTopicTest {
         }
     }
 
-    /** Another slice takes the locked one's number, which proves a conflict to its publisher. One number never holds both. */
+    /** NEW-CLIENT-42. Another slice takes the locked one's number, which proves a conflict to its publisher. One number never holds both. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aReportedLockUndoesADenialOnlyIfNoReportHasTheRival(boolean isRivalReported) throws InvalidProofException {
@@ -229,19 +228,6 @@ class LostTopicTest {
                 .containsExactly(creationOf(isRivalReported ? "rival" : "early")
                         .getFirst()
                         .header());
-    }
-
-    @Test
-    @KnownBug("NEW-CLIENT-42")
-    void aDeniedSliceStaysOutThoughItsRivalIsLostAndALockOnItIsReported() throws InvalidProofException {
-        LockChain lock = abandonedCreation();
-        witness().submit(creationOf("rival"));
-        group.runUntil(() -> witness().height(LOG) > 1);
-
-        recover(planWithOnly(lock), List.of(), lock);
-        group.runFor(30 * SECOND);
-
-        assertThat(catalog().topic("early")).isEmpty();
     }
 
     /** Without a lock, such a slice has to be proposed anew. */

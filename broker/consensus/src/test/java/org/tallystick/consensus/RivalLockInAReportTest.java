@@ -1,7 +1,6 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 
@@ -12,6 +11,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
@@ -23,7 +24,6 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -53,6 +53,7 @@ class RivalLockInAReportTest {
     private static final int LYING_LEADER = 2;
     private static final int ROTATED = 0;
     private static final int RESTORED = 3;
+    private static final int NOBODY = -1;
     private static final List<Integer> DECEIVED = List.of(4, 5);
 
     private final MemoryExchange exchange = new MemoryExchange(2);
@@ -79,12 +80,12 @@ class RivalLockInAReportTest {
 
     @Test
     void norOfALockedOneUnlessTheAuthoritiesChooseThat() throws InvalidProofException {
-        RecoveryPlanner planner = plannerWithTheAcknowledgedBatchOnlyLocked();
+        RecoveryPlanner planner = plannerWith(acknowledgedBatchOnlyLocked());
 
         assertThatThrownBy(planner::plan).hasMessageContaining("member-2 and member-3 hold rival locks");
     }
 
-    private RecoveryPlanner plannerWithTheAcknowledgedBatchOnlyLocked() throws InvalidProofException {
+    private NodeReport.Claim acknowledgedBatchOnlyLocked() {
         QuorumProof prepared = exchange.node(GROUP, RESTORED).journal().stream()
                 .flatMap(record -> record instanceof JournalRecord.Proven proven
                         ? proven.indexes().stream().mapToObj(proven.quorum()::proofOf)
@@ -92,7 +93,7 @@ class RivalLockInAReportTest {
                 .filter(proof -> proof.phase() == Phase.PREPARE)
                 .findFirst()
                 .orElseThrow();
-        return plannerWith(new NodeReport.Claim(PARTITION, null, new LockChain(prepared, backup.batches())));
+        return new NodeReport.Claim(PARTITION, null, new LockChain(prepared, backup.batches()));
     }
 
     /** Nothing refutes the lock, so it is the base. The liars have kept the certificate of its shorter rival, which is lost (P2). */
@@ -135,13 +136,21 @@ class RivalLockInAReportTest {
                 .isTrue();
     }
 
-    @Test
-    @KnownBug("KB-5")
-    void theAuthoritiesNeedNotGuessWhichOfTwoLocksWasAcknowledged() throws InvalidProofException {
-        RecoveryPlanner planner = plannerWithTheAcknowledgedBatchOnlyLocked();
+    /** KB-5. Every disk that held the certificate is lost or a liar's, and the two reports would be the same if the other one lied. */
+    @ParameterizedTest
+    @ValueSource(ints = {LYING_LEADER, RESTORED})
+    void ofTwoRivalLocksThePlanKeepsTheOneWhoseReportTheAuthoritiesLeaveIn(int leftOut) throws InvalidProofException {
+        NodeReport.Claim restored = acknowledgedBatchOnlyLocked();
+        LockChain forged = rivalLock(exchange.rotate(GROUP, ROTATED));
+        assertThatThrownBy(plannerWith(restored, forged)::plan).hasMessageContaining("hold rival locks");
 
-        assertThatCode(planner::plan).doesNotThrowAnyException();
-        assertThat(planner.plan().bases().givesUp(backup.certificate().leaf())).isFalse();
+        RecoveryBases bases = plannerWith(restored, forged, leftOut).plan().bases();
+
+        assertThat(bases.of(PARTITION).leaf())
+                .isEqualTo(
+                        leftOut == RESTORED
+                                ? forged.proof().leaf()
+                                : backup.certificate().leaf());
     }
 
     private RecoveryPlanner plannerWith(NodeReport.Claim restored) throws InvalidProofException {
@@ -149,10 +158,18 @@ class RivalLockInAReportTest {
     }
 
     private RecoveryPlanner plannerWith(NodeReport.Claim restored, LockChain forged) throws InvalidProofException {
+        return plannerWith(restored, forged, NOBODY);
+    }
+
+    private RecoveryPlanner plannerWith(NodeReport.Claim restored, LockChain forged, int leftOut)
+            throws InvalidProofException {
         var rival = new NodeReport.Claim(PARTITION, null, forged);
         Map<Integer, List<NodeReport.Claim>> claims = Map.of(RESTORED, List.of(restored), LYING_LEADER, List.of(rival));
         var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
         for (int member = 0; member < MEMBERS; member++) {
+            if (member == leftOut) {
+                continue;
+            }
             var report =
                     new NodeReport(GROUP, member, 1, 1, claims.getOrDefault(member, List.of()), RecoveryBases.NONE);
             planner.addReport(member, report.signedBy(exchange.signingKeyOf(GROUP, member), founding.exchange()));

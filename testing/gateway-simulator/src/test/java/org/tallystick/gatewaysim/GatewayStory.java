@@ -131,18 +131,22 @@ abstract class GatewayStory implements AutoCloseable {
 
     Errors produce(SimulatedGateway gateway, ClientSoftware software, ProduceRequestData batch) {
         for (int tries = 1; ; tries++) {
-            ProduceResponseData answer = await(new KafkaLink(gateway, software).ask(batch, 9, 60 * World.SECOND));
-            Errors error = Errors.forCode(answer.responses()
-                    .iterator()
-                    .next()
-                    .partitionResponses()
-                    .getFirst()
-                    .errorCode());
+            Errors error = errorIn(new KafkaLink(gateway, software).ask(batch, 9, 60 * World.SECOND));
             if (tries == 40 || !(error.exception() instanceof RetriableException)) {
                 return error;
             }
             pass(Duration.ofMillis(200));
         }
+    }
+
+    Errors errorIn(CompletableFuture<ApiMessage> answerToABatch) {
+        ProduceResponseData answer = await(answerToABatch);
+        return Errors.forCode(answer.responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst()
+                .errorCode());
     }
 
     List<String> log() {

@@ -22,16 +22,4 @@ class OpenBugsTest {
     void anAiokafkaProducerThatStartsWhileTheStandbyIsDownLearnsOfIt() throws Exception {
         InTheSimulator.run(TopicsAsToldTest.class, "startAiokafkaWhileTheStandbyIsDown");
     }
-
-    @KnownBug("GW-203")
-    @Test
-    void aGatewayThatHearsFromNobodyGivesNoOldCountOfPartitions() throws Exception {
-        InTheSimulator.run(TopicsAsToldTest.class, "askAGatewayThatHasMissedAGrowth");
-    }
-
-    @KnownBug("GW-206")
-    @Test
-    void aReplacedGatewaysBatchIsNotLoggedBehindAnotherProducersNewerOne() throws Exception {
-        InTheSimulator.run(RetriesAndTakeoversTest.class, "deliverAStaleSliceWhereTheSuccessorHasLoggedNoPlainBatch");
-    }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -120,7 +121,7 @@ class RetriesAndTakeoversTest extends GatewayStory {
     void norWhatWasOnItsWayWhenItWasCutOff() {
         SimulatedGateway holder = startGateway(0);
         SimulatedGateway standby = startGateway(1);
-        logOneAndHoldUpTwo(holder);
+        var _ = logOneAndHoldUpTwo(holder);
         assertThat(produce(standby, plainBatch("2"))).isEqualTo(Errors.NONE);
         assertThat(produce(standby, plainBatch("3"))).isEqualTo(Errors.NONE);
         holder.deliverThatSlice();
@@ -156,25 +157,45 @@ class RetriesAndTakeoversTest extends GatewayStory {
         assertThat(standing).isCompletedWithValue(GatewayStanding.CUT_OFF);
     }
 
-    /** {@link OpenBugsTest} runs it. */
-    void deliverAStaleSliceWhereTheSuccessorHasLoggedNoPlainBatch() {
+    /** GW-206. Its producer has been told nothing of the outcome, and no order holds between producers. */
+    @Test
+    void aBatchWithAnUnknownOutcomeMayBeLoggedOnceBehindAnotherProducersNewerOne() {
         SimulatedGateway holder = startGateway(0);
         SimulatedGateway standby = startGateway(1);
-        logOneAndHoldUpTwo(holder);
+        CompletableFuture<ApiMessage> answer = logOneAndHoldUpTwo(holder);
         assertThat(produce(standby, batch(7, 0, 0, "3"))).isEqualTo(Errors.NONE);
+        assertThat(log()).containsExactly("1", "3");
 
         holder.deliverThatSlice();
-        pass(Duration.ofSeconds(10));
+        pass(Duration.ofSeconds(60));
 
-        assertThat(log()).containsExactly("1", "3");
+        assertThat(log()).containsExactly("1", "3", "2");
+        assertThat(answer).isDone();
+        if (!answer.isCompletedExceptionally()) {
+            assertThat(errorIn(answer)).isIn(Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
+        }
     }
 
-    private void logOneAndHoldUpTwo(SimulatedGateway holder) {
+    /** CONN-1606. So a worker of MirrorMaker or Connect that starts from old progress copies records again, and loses none. */
+    @Test
+    void aNewProducersRecordIsLoggedThoughAnEarlierProducerHasLoggedTheSameBytes() {
+        SimulatedGateway gateway = startGateway(0);
+        logFirst(gateway);
+
+        assertThat(produce(gateway, batch(7, 0, 0, "first"))).as("a retry").isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(8, 0, 0, "first"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(8, 0, 1, "second"))).isEqualTo(Errors.NONE);
+
+        assertThat(log()).containsExactly("first", "first", "second");
+    }
+
+    private CompletableFuture<ApiMessage> logOneAndHoldUpTwo(SimulatedGateway holder) {
         createTopic(holder, 1, Duration.ofDays(1));
         assertThat(produce(holder, plainBatch("1"))).isEqualTo(Errors.NONE);
         holder.isCutOffByItsNextSlice = true;
-        var _ = ask(holder, plainBatch("2"), 9);
+        CompletableFuture<ApiMessage> answer = ask(holder, plainBatch("2"), 9);
         pass(Duration.ofSeconds(10));
         assertThat(holder.isCutOff).isTrue();
+        return answer;
     }
 }

@@ -329,12 +329,17 @@ class TopicsAsToldTest extends GatewayStory {
         assertThat(link.isClosed()).isTrue();
     }
 
-    /** {@link OpenBugsTest} runs it. */
-    void askAGatewayThatHasMissedAGrowth() {
-        assertThat(told(askAboutTheTopic(startAGatewayThatMissesAGrowth()))
-                        .partitions()
-                        .size())
-                .isIn(0, 4);
+    /** GW-203. P5 has its consumers read on, and none does without a count. A producer asks the same question. */
+    @Test
+    void aGatewayGivesAnOldCountOfPartitionsOnlyWhileMoreThanFMembersAreOutOfItsReach() {
+        SimulatedGateway gateway = startAGatewayThatMissesAGrowth();
+        assertThat(told(askAboutTheTopic(gateway)).partitions()).hasSize(2);
+
+        exchange.machines().stream().limit((exchange.machines().size() - 1) / 3).forEach(SimulatedMachine::cutPower);
+        gateway.isCutOff = false;
+        pass(Duration.ofSeconds(45));
+
+        assertThat(told(askAboutTheTopic(gateway)).partitions()).hasSize(4);
     }
 
     private SimulatedGateway startAGatewayThatMissesAGrowth() {

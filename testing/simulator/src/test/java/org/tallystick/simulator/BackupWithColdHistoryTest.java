@@ -346,16 +346,22 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
                 .anyMatch(name -> name.partition() == lost.partitionId(0));
     }
 
-    @Test
-    @KnownBug("OPS-405")
-    void aTopicIsKeptWhoseSegmentsAloneHaveSurvived() {
+    /** OPS-405. Every disk that held the topic's creation is lost. A store has had the whole governance log since level 3's release. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTopicThatIsNewerThanAllBackupsIsKeptIfAndOnlyIfAStoreHoldsItsCreation(boolean isOfLevelTwo) {
         Topic newer = topicOf("newer", 1);
         desk.publish(newer, 0, "kept", 20_000);
         exchange.runFor(10 * SECOND);
 
-        recoverFromStoresOfLevelTwo();
+        if (isOfLevelTwo) {
+            recoverFromStoresOfLevelTwo();
+        } else {
+            recoverFromBackups(all.size());
+        }
 
-        assertThat(member(CUSTOMS).height(newer.partitionId(0))).isPositive();
+        assertThat(member(CUSTOMS).height(newer.partitionId(0)) > 0).isEqualTo(!isOfLevelTwo);
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(sent.subList(firstUnexpired(), sent.size()));
     }
 
     /** The three disks that are left are the floor, but their older batches were only in the stores. */

@@ -22,7 +22,6 @@ import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.recovery.Reattestation;
 import org.tallystick.consensus.recovery.Reattestation.AttestRequest;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -83,12 +82,12 @@ class BeforeTheRotTest {
         }
     }
 
+    /** No proof of their view is left, and a certificate in a guessed one could outrank a true one. */
     @Test
-    @KnownBug("KB-4")
-    void alsoIfTheLeaderHasChangedWithinTheirBlock() throws IOException {
+    void ifTheLeaderHasChangedWithinTheRottenBlockAllOfItIsShownAsALossAndTheEarlierBlockIsKept() throws IOException {
         reportAfterRot(2, 3);
 
-        assertThat(keptHeightOnceSuppliedBy(6)).isEqualTo(3);
+        assertThat(keptHeightOnceSuppliedBy(6)).isEqualTo(1);
     }
 
     @Test

@@ -148,15 +148,21 @@ class EncryptedTopicTest {
         assertThat(read(1, 1).texts()).isEmpty();
     }
 
+    /** KC-8. The same keys have certified both logs, which takes more than f liars. */
     @Test
-    @KnownBug("KC-8")
-    void aQuorumsSecondGovernanceLogDrawsNoPlainTextFromANewClient() {
+    void aQuorumsSecondGovernanceLogDrawsPlainTextOnlyFromANewClientThatDoesNotListTheTopicAsSecret() {
         var second = new ScriptedExchange(TOPIC);
+        assertThat(second.log.roster.exchange()).isEqualTo(exchange.log.roster.exchange());
 
-        second.appOf(0, "desk").publisher().send(text("secret"));
-        second.runFor(5_000);
+        PublisherEngine careful =
+                second.appOf(0, "careful", new SecretTopics(TOPIC, "member-0")).publisher();
+        assertThat(second.failureOf(careful.send(text("kept secret")))).hasMessageContaining("is not encrypted");
+        assertThat(second.slicesReceived()).isZero();
 
-        assertThat(second.loggedTexts(ScriptedExchange.FIRST_ID)).isEmpty();
+        assertThat(second.await(second.appOf(0, "desk").publisher().send(text("disclosed")))
+                        .isSealed())
+                .isFalse();
+        assertThat(second.loggedTexts(ScriptedExchange.FIRST_ID)).containsExactly("disclosed");
     }
 
     @Test

@@ -292,9 +292,9 @@ class KafkajsRetryTest {
         assertThat(produceStamped(topic, 0, 1_000, "gate-in")).isEqualTo("0");
     }
 
-    /** On the wire these two events are just what a record and its retry are. */
+    /** NEW-KAFKA-31. On the wire these two events are just what a record and its retry are. */
     @Test
-    void oneThatTheAppHasStampedWithThePresentTimeIsAndTheLogKeepsTheFirstTimestamp() throws IOException {
+    void twoEqualEventsWithPresentTimestampsUnderOneNumberAreBothLoggedWithTheFirstTimestamp() throws IOException {
         String topic = gatewayRig.topic(1);
         long nowMillis = System.currentTimeMillis();
         produceStamped(topic, 0, nowMillis, "gate-in");
@@ -307,22 +307,6 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic))
                 .map(message -> message.content().timestampMillis())
                 .containsExactly(nowMillis, nowMillis);
-    }
-
-    @Test
-    @KnownBug("NEW-KAFKA-31")
-    void anAcknowledgedEventIsLoggedWithItsOwnTimestampThoughAnEqualOneHadItsNumber() throws IOException {
-        String topic = gatewayRig.topic(1);
-        long nowMillis = System.currentTimeMillis();
-        produceStamped(topic, 0, nowMillis, "gate-in");
-
-        long laterMillis = System.currentTimeMillis() + 1;
-        String outcome = produceStamped(topic, 0, laterMillis, "gate-in");
-
-        assertThat(gatewayRig.log(topic))
-                .filteredOn(message -> Long.toString(message.offset()).equals(outcome))
-                .map(message -> message.content().timestampMillis())
-                .isSubsetOf(laterMillis);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.tallystick.acceptance.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.acceptance.upgrade.OldFoldersTest.releases;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.tallystick.acceptance.web.SecondVerifier;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.node.local.LocalNode;
 
 /** The present code goes on from the kinds of data that commit e5fc271fd was the first to store, as each release since has left them. */
 @Tag("split")
@@ -98,6 +100,33 @@ class LevelTwoSamplesTest {
                             .mapToObj(number -> "run " + number)
                             .toList());
         });
+    }
+
+    /** OPS-405. That release never stored the record that created the topic, so nothing can give the messages their name back. */
+    @Test
+    void afterTheLossOfEveryDiskColdHistoryIsShownAsALossAndAllItsMessagesAreRescued() throws Exception {
+        try (var sample = new OldSample(2, "cold", folder)) {
+            List<String> members = List.of("customs", "north-port", "south-port", "shipping-line");
+            sample.exchange.nodes().forEach(LocalNode::wipe);
+            members.forEach(member -> sample.tally("recover report " + member + "/node.json recovery --number 1")
+                    .succeeded());
+            members.forEach(member -> sample.tally("recover supply " + member + "/node.json recovery")
+                    .succeeded());
+            members.forEach(member -> assertThat(sample.tally("recover sign recovery --roster roster.json --authority "
+                                    + member + "/authority.key")
+                            .succeeded()
+                            .out())
+                    .contains("LOSS"));
+
+            sample.tally("recover rescue customs/node.json recovery --out lost.jsonl")
+                    .succeeded();
+
+            assertThat(Files.readAllLines(sample.folder.resolve("lost.jsonl")))
+                    .filteredOn(line -> line.contains("\"partitionId\":12,"))
+                    .allMatch(line -> line.contains("\"certified\":true"))
+                    .map(line -> line.replaceFirst(".*\"value\":\"([^\"]*)\".*", "$1"))
+                    .isEqualTo(releases(0, 2999));
+        }
     }
 
     @Test

@@ -96,6 +96,26 @@ class ReadingAfterALossTest {
         assertThat(app.texts()).containsExactly("wanted");
     }
 
+    /** Its app has read the lost message. A bare offset does not say so, and is also what a reader of the new log would give. */
+    @Test
+    void aBareOffsetIsTakenInTheNewLogWhereAPositionStopsTheSubscriber() {
+        exchange.write(FIRST_ID, "lost");
+        Position saved = Position.after(FIRST, last().last().head());
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "at the lost offset");
+        exchange.write(FIRST_ID, "next");
+        ScriptedExchange.App pinned = exchange.appOf(0, "pinned");
+
+        app.subscriber().seek(FIRST, Start.offset(2));
+        pinned.subscriber().seek(FIRST, saved);
+        exchange.runFor(30_000);
+
+        assertThat(app.texts()).containsExactly("next");
+        assertThat(app.errors).isEmpty();
+        assertThat(pinned.texts()).isEmpty();
+        assertThat(pinned.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+    }
+
     @Test
     void aLostPositionIsNoticedThoughTheNewLogIsTrimmedAtThatVeryOffset() {
         exchange.write(FIRST_ID, "lost", "lost too");

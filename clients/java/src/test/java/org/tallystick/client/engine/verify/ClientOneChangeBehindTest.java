@@ -316,21 +316,26 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).isEmpty();
     }
 
-    @Test
-    @KnownBug("KC-11")
-    void anAppThatCanStoreNothingStillKnowsOfTheLastChangeAfterARestart() {
+    /** KC-11. The thieves hold a quorum of the only keys that it knows, and keep it from every honest member. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestartedAppThatCanStoreNothingMarksAForgeryAndTakesNoneOnceItsRosterIsUpdated(boolean isUpdated) {
         Roster inItsProfile = exchange.latestRoster;
         retireKeyOf(LAST_ROTATED);
-        isAcknowledged();
+        assertThat(isAcknowledged()).isFalse();
         app.engine.close();
-        exchange.latestRoster = inItsProfile;
+        exchange.latestRoster = isUpdated ? exchange.latestRoster : inItsProfile;
 
         ScriptedExchange.App restarted = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
         exchange.write(FIRST_ID, "forged");
         restarted.subscriber().seek(FIRST, Start.beginning());
         exchange.runFor(10_000);
 
-        assertThat(restarted.texts()).doesNotContain("forged");
+        // The thieves have also logged the payment that the first process sent them.
+        assertThat(restarted.texts()).isEqualTo(isUpdated ? List.of() : List.of("payment", "forged"));
+        assertThat(restarted.messages).allMatch(Message::possiblyStale);
+        assertThat(succeeds(restarted.publisher().send(ScriptedExchange.text("payment"))))
+                .isFalse();
     }
 
     /** The other partition has read nothing on the thieves' word. */
