@@ -108,6 +108,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
 | [auditing-without-touching](auditing-without-touching.md) | An audit opens a data folder over a disk that diverts every write. | Holds |
+| [files-that-lose-their-names](files-that-lose-their-names.md) | Each sync checks that the file still has its name, and the mark says how far the journal has got. | Holds |
 
 ## The node
 

@@ -70,7 +70,8 @@ public final class Node implements AutoCloseable {
     public static Node start(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         var node = new Node(new RosterStore(config, onFailure));
         try {
-            node.assemble(config, interceptors, onFailure);
+            var mark = new RollbackMark(config, LOG::warn);
+            node.assemble(config, mark, interceptors, mark.before(onFailure));
             return node;
         } catch (RuntimeException e) {
             node.close();
@@ -100,12 +101,16 @@ public final class Node implements AutoCloseable {
         parts.close();
     }
 
-    private void assemble(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
+    private void assemble(
+            NodeConfig config,
+            RollbackMark mark,
+            Interceptors interceptors,
+            Thread.UncaughtExceptionHandler onFailure) {
         Seat seat = config.seat();
         PrometheusMeterRegistry meters = Metrics.newRegistry(seat);
         new FirstStart(config).admit();
         boolean isFolderNew = !Files.exists(config.dataFolder());
-        var platform = new RealPlatform(config, rosterStore.latest(), interceptors, meters, parts, onFailure);
+        var platform = new RealPlatform(config, mark, rosterStore.latest(), interceptors, meters, parts, onFailure);
         if (isFolderNew) {
             config.closeDataFolderToOthers(LOG::warn);
         }

@@ -62,6 +62,7 @@ final class RealPlatform implements Platform {
     InboundPeers inbound;
 
     private final NodeConfig config;
+    private final RollbackMark mark;
     private final LatestRoster rosters;
     private final InstantSource clock;
     private final Store store;
@@ -75,12 +76,14 @@ final class RealPlatform implements Platform {
     /** Opens the data folder. Whatever must be closed again goes to {@code parts}. */
     RealPlatform(
             NodeConfig config,
+            RollbackMark mark,
             LatestRoster rosters,
             Interceptors interceptors,
             MeterRegistry meters,
             OpenParts parts,
             Thread.UncaughtExceptionHandler onFailure) {
         this.config = config;
+        this.mark = mark;
         this.rosters = rosters;
         this.parts = parts;
         this.onFailure = onFailure;
@@ -164,11 +167,12 @@ final class RealPlatform implements Platform {
     @Override
     public RecoveredState stateToStartFrom(RecoveredState stored) {
         new ReportMark(config).requireKnownTo(stored.recovery());
-        var mark = new RollbackMark(config, LOG::warn);
         RecoveredState state = mark.settle(store, stored);
         parts.add(mark, RollbackMark::advance);
-        parts.add(new TaskScheduler("mark", 1, onFailure), TaskScheduler::close)
-                .every(RollbackMark.PERIOD, mark::advance);
+        parts.add(new TaskScheduler("mark", 1, onFailure), TaskScheduler::close).every(RollbackMark.PERIOD, () -> {
+            mark.advance();
+            store.checkOpenFiles();
+        });
         return state;
     }
 

@@ -13,11 +13,13 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.device.LostNameException;
 import org.tallystick.storage.device.StorageException;
 
 /**
@@ -27,6 +29,9 @@ import org.tallystick.storage.device.StorageException;
  * <p>A running node raises a count in the data folder, and only once that is synced, in a mark outside it. So no crash leaves the
  * folder's count below the mark's, and a restore does. Without its mark a folder cannot show that it is the latest, since a snapshot
  * of a volume is like the original in everything. So it then counts as restored, and no node starts that cannot write its mark.
+ *
+ * <p>The count speaks only for its own file. So the mark also states how far the journal has been synced, and a folder whose journal ends
+ * before that counts as restored too.
  */
 public final class RollbackMark {
     /** A snapshot of a running node goes unnoticed only if the node ran for less than this afterwards. */
@@ -35,6 +40,9 @@ public final class RollbackMark {
     /** The second number is not used. */
     private static final Pattern LINE = Pattern.compile("tallystick-count-1 ([0-9]{18}) [0-9]{18}\n");
 
+    /** It follows the first line. A release that knows only that line leaves it behind, so it holds only for the count that it names. */
+    private static final Pattern JOURNAL_LINE = Pattern.compile("\ntallystick-journal-1 ([0-9]{18}) ([0-9]{18})\n");
+
     private static final String INSIDE = "count";
 
     private final Path folder;
@@ -42,6 +50,9 @@ public final class RollbackMark {
     private final Path outside;
     private final Consumer<String> warnings;
     private long count;
+
+    /** Null until {@link #settle}. */
+    private @Nullable Store store;
 
     private boolean hasWarned;
     private boolean isReplaced;
@@ -82,7 +93,7 @@ public final class RollbackMark {
         if (Files.exists(outside.resolveSibling("."))) {
             requireWritable(outside);
         }
-        AtomicFile.write(outside, lineOf(0).getBytes(StandardCharsets.ISO_8859_1), AtomicFile.FOR_ALL);
+        AtomicFile.write(outside, textOf(0, 0).getBytes(StandardCharsets.ISO_8859_1), AtomicFile.FOR_ALL);
     }
 
     /** It changes nothing. */
@@ -92,6 +103,11 @@ public final class RollbackMark {
         } catch (IOException unreadable) {
             return false;
         }
+    }
+
+    /** The same for a folder that is open, whose journal it can check too. */
+    public boolean showsTheLatest(Store opened) throws IOException {
+        return showsTheLatestFolder() && opened.lastFrame() >= markedFrame();
     }
 
     /** A crash leaves the mark one step behind. One that is further behind has not followed this folder. */
@@ -104,8 +120,8 @@ public final class RollbackMark {
         try {
             long own = read(inside).orElse(0);
             OptionalLong mark = read(outside);
-            boolean isBehindMark = own < mark.orElse(0);
-            boolean isOld = !follows(mark, own);
+            boolean isBehindMark = own < mark.orElse(0) || store.lastFrame() < markedFrame();
+            boolean isOld = isBehindMark || !follows(mark, own);
             requireWritable(outside);
             RecoveredState state = isOld ? stored.afterRollback() : stored;
             if (isOld) {
@@ -122,6 +138,7 @@ public final class RollbackMark {
                                 : ""));
             }
             // A crash before this leaves the folder looking as old as it did.
+            this.store = store;
             count = Math.max(own, mark.orElse(0));
             create(inside);
             create(outside);
@@ -136,13 +153,13 @@ public final class RollbackMark {
     }
 
     /**
-     * Makes every copy of the folder so far an old one. Call it only after {@link #settle}.
+     * Makes every copy of the folder so far an old one. It does nothing before {@link #settle}.
      *
      * @throws StorageException if such a copy has been put in the folder's place, where it must stay an old one
      */
     synchronized void advance() {
         try {
-            if (isReplaced) {
+            if (isReplaced || store == null) {
                 return;
             }
             isReplaced = Files.notExists(inside) || read(inside).orElse(count) < count;
@@ -164,6 +181,22 @@ public final class RollbackMark {
         }
     }
 
+    /**
+     * A file that has taken a journal's name may be a copy from just before its last votes. So the mark must state those before the node
+     * stops. The next start then goes on if the copy is whole, and otherwise knows that it has forgotten votes.
+     */
+    Thread.UncaughtExceptionHandler before(Thread.UncaughtExceptionHandler stop) {
+        return (thread, failure) -> {
+            try {
+                if (failure.getCause() instanceof LostNameException) {
+                    advance();
+                }
+            } finally {
+                stop.uncaughtException(thread, failure);
+            }
+        };
+    }
+
     private void create(Path file) throws IOException {
         write(file, count);
         try (var parent = FileChannel.open(file.toAbsolutePath().getParent())) {
@@ -171,20 +204,41 @@ public final class RollbackMark {
         }
     }
 
-    private static String lineOf(long count) {
-        return String.format(Locale.ROOT, "tallystick-count-1 %018d %018d\n", count, 0);
+    private static String textOf(long count, long frame) {
+        return String.format(
+                Locale.ROOT,
+                "tallystick-count-1 %018d %018d\ntallystick-journal-1 %018d %018d\n",
+                count,
+                0,
+                count,
+                frame);
     }
 
     /** In place, in one sector and always of one length, so that it needs no free space and holds up no other sync. */
-    private static void write(Path file, long count) throws IOException {
+    private void write(Path file, long count) throws IOException {
         Files.writeString(
-                file, lineOf(count), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+                file,
+                textOf(count, store == null ? 0 : store.lastFrame()),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DSYNC);
     }
 
     /** Empty if it is missing or damaged. */
     private static OptionalLong read(Path file) throws IOException {
-        Matcher line =
-                LINE.matcher(Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "");
+        Matcher line = LINE.matcher(contentsOf(file));
         return line.lookingAt() ? OptionalLong.of(Long.parseLong(line.group(1))) : OptionalLong.empty();
+    }
+
+    /** The journal's last frame when the mark was written, or 0 if it does not say. */
+    private long markedFrame() throws IOException {
+        Matcher line = JOURNAL_LINE.matcher(contentsOf(outside));
+        return line.find() && Long.parseLong(line.group(1)) == read(outside).orElse(-1)
+                ? Long.parseLong(line.group(2))
+                : 0;
+    }
+
+    private static String contentsOf(Path file) throws IOException {
+        return Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
     }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,7 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FolderStamp;
 
@@ -153,6 +157,66 @@ class RollbackMarkTest {
         }
 
         assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    /** OUT-10. The count is the latest all the while. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJournalThatIsReplacedTakesNoFurtherVoteAndCountsAsRestoredUnlessTheCopyIsWhole(boolean isWhole)
+            throws IOException {
+        startsWithAmnesia();
+        var running = new RollbackMark(config, warnings::add);
+        var stops = new ArrayList<Throwable>();
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            List<JournalRecord> vote =
+                    List.of(running.settle(store, store.recovered()).recovery());
+            store.appendAndSync(vote);
+            Path copy = copyOf(config.dataFolder());
+            if (!isWhole) {
+                store.appendAndSync(vote);
+            }
+            replaceFiles(copy, "journal-");
+
+            assertThatThrownBy(() -> store.appendAndSync(vote))
+                    .hasMessageContaining("was replaced, moved or deleted while this node ran")
+                    .satisfies(failure -> running.before((_, cause) -> stops.add(cause))
+                            .uncaughtException(Thread.currentThread(), failure));
+        }
+
+        assertThat(stops).hasSize(1);
+        assertThat(startsWithAmnesia()).isEqualTo(!isWhole);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-", "lock"})
+    void anIdleNodeStopsOnceAFileThatItHoldsOpenHasBeenReplaced(String file) throws Exception {
+        var stop = new CompletableFuture<Throwable>();
+        try (var _ = Node.start(config, Interceptors.DIRECT, (_, failure) -> stop.complete(failure))) {
+            Path copy = Files.createDirectory(root.resolve("copy"));
+            try (Stream<Path> files = Files.list(config.dataFolder())) {
+                for (Path each : files.filter(
+                                path -> path.getFileName().toString().startsWith(file))
+                        .toList()) {
+                    Files.copy(each, copy.resolve(each.getFileName()));
+                }
+            }
+            replaceFiles(copy, file);
+
+            assertThat(stop.get(60, TimeUnit.SECONDS))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining(config.dataFolder().resolve(file).toString());
+        }
+    }
+
+    /** The previous release writes over the first line alone. */
+    @Test
+    void whatAMarkSaidOfTheJournalEndsWithItsCount() throws IOException {
+        startsWithAmnesia();
+        String first = Files.readAllLines(mark()).getFirst();
+
+        Files.writeString(mark(), first + "\ntallystick-journal-1 %018d %018d\n".formatted(0, 999));
+
+        assertThat(startsWithAmnesia()).isFalse();
     }
 
     @Test
@@ -312,6 +376,15 @@ class RollbackMarkTest {
             }
         }
         return copy;
+    }
+
+    private void replaceFiles(Path copies, String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(copies)) {
+            for (Path copy : files.filter(path -> path.getFileName().toString().startsWith(prefix))
+                    .toList()) {
+                Files.move(copy, config.dataFolder().resolve(copy.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
     }
 
     private void putInPlace(Path backup, Path folder) throws IOException {

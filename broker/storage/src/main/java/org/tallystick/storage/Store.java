@@ -52,6 +52,7 @@ import org.tallystick.storage.history.SetAside;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.JournalWriter;
 import org.tallystick.storage.state.StoreState;
 
 /**
@@ -78,6 +79,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final BackgroundWork backgroundWork;
     private final WriteFailure writeFailure;
     private final FolderStamp stamp;
+    private final JournalWriter journalWriter;
     private @Nullable RecoveredState recovered;
     private boolean isClosed;
     private int stampedLevel = FormatLevel.SECOND;
@@ -96,6 +98,7 @@ public final class Store implements Journal, History, AutoCloseable {
         this.notes = notes;
         writeFailure = new WriteFailure(disk.describe(""));
         stamp = outcome.stamp();
+        journalWriter = outcome.writer();
         storeState = outcome.memory();
         recovered = storeState.recovered();
         blocks = new BlockLocator(storeState, outcome.archive());
@@ -185,6 +188,22 @@ public final class Store implements Journal, History, AutoCloseable {
                 }
             }
         }
+    }
+
+    /**
+     * The number of the journal's last synced frame. It falls only if the folder loses some. Once the store has failed, no later frame's
+     * append returns. It never blocks.
+     */
+    public long lastFrame() {
+        return journalWriter.lastSequence();
+    }
+
+    /** For a host on real files, now and then, since an idle store syncs nothing. See {@link Disk#checkOpenFiles}. */
+    public void checkOpenFiles() {
+        var _ = writeFailure.guard(() -> {
+            disk.checkOpenFiles();
+            return true;
+        });
     }
 
     /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */

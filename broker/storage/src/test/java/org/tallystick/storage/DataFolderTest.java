@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,21 @@ class DataFolderTest {
         writeScript();
         for (Path file : indexFiles()) {
             Files.delete(file);
+        }
+        assertRecoversScript();
+    }
+
+    /** OUT-10. RocksDB goes on writing to the files that it has open, so the next start finds an older index. */
+    @Test
+    void nothingIsLostWithAnIndexWhoseFilesWereReplacedWhileItWasOpen() throws IOException {
+        try (Store store = open(SampleRecords.SEAT)) {
+            script.subList(0, 50).forEach(store::appendAndSync);
+            for (Path file : indexFiles()) {
+                if (file.getFileName().toString().matches("MANIFEST.*|LOCK|.*\\.log")) {
+                    Files.move(Files.copy(file, folder.resolve("copy")), file, StandardCopyOption.ATOMIC_MOVE);
+                }
+            }
+            script.subList(50, script.size()).forEach(store::appendAndSync);
         }
         assertRecoversScript();
     }

@@ -115,7 +115,7 @@ public final class NodeRecovery {
             JournalRecord.RecoveryStatus status = stored.recovery();
             // This may be a copy of the folder that has reported. Neither has voted since, so neither becomes an old
             // one.
-            boolean isRepeated = status.isHalted() && status.reportedFor() == number && mark.showsTheLatestFolder();
+            boolean isRepeated = status.isHalted() && status.reportedFor() == number && mark.showsTheLatest(store);
             RecoveredState state = isRepeated ? stored : mark.settle(store, stored);
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());

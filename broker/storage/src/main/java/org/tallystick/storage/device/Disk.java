@@ -74,8 +74,19 @@ public interface Disk extends Closeable {
     /** Shortens a file. It is durable after the next {@link #sync}. */
     void truncate(String file, long size) throws IOException;
 
-    /** Makes a file's contents and size durable, but not its name. */
+    /**
+     * Makes a file's contents and size durable, but not its name.
+     *
+     * @throws LostNameException if another program has taken that name from the file
+     */
     void sync(String file) throws IOException;
+
+    /**
+     * Finds out whether another program has taken the name of a file that is open. One that is only read is then opened anew.
+     *
+     * @throws LostNameException for any other
+     */
+    default void checkOpenFiles() throws IOException {}
 
     /** Renames atomically, replacing any file named {@code to}. */
     void rename(String from, String to) throws IOException;

@@ -22,7 +22,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
-/** A real folder, locked while it is open. The number of open files does not grow with the journal. */
+/**
+ * A real folder, locked while it is open. The number of open files does not grow with the journal. A sync fails unless the file still
+ * has its name, since a restart looks for it there.
+ */
 public final class FileDisk implements Disk {
     private static final int MAX_OPEN_FOR_READING = 256;
 
@@ -44,16 +47,16 @@ public final class FileDisk implements Disk {
     private final FolderLock lock;
 
     /** Interrupting a thread closes the channel that it is using, so readers never share one with the writer. */
-    private final Cache<String, FileChannel> readers = Caffeine.newBuilder()
+    private final Cache<String, NamedChannel> readers = Caffeine.newBuilder()
             .maximumSize(MAX_OPEN_FOR_READING)
             .executor(Runnable::run)
-            .<String, FileChannel>removalListener((_, channel, _) -> closeReader(channel))
+            .<String, NamedChannel>removalListener((_, reader, _) -> closeReader(reader))
             .build();
 
     /** A file stays here until it is renamed or deleted. Those are the journal's few segments, and drafts. */
-    private final Map<String, FileChannel> writers = new ConcurrentHashMap<>();
+    private final Map<String, NamedChannel> writers = new ConcurrentHashMap<>();
 
-    private final Map<String, FileChannel> directWriters = new ConcurrentHashMap<>();
+    private final Map<String, NamedChannel> directWriters = new ConcurrentHashMap<>();
 
     /** What direct I/O must be aligned to, or 0 once the file system has refused it. */
     private volatile long directBlockBytes;
@@ -96,9 +99,9 @@ public final class FileDisk implements Disk {
     public void read(String file, long position, ByteBuffer into) throws IOException {
         long next = position;
         while (into.hasRemaining()) {
-            FileChannel channel = readerOf(file);
+            NamedChannel reader = readerOf(file);
             try {
-                int count = channel.read(nextPiece(into), next);
+                int count = reader.channel().read(nextPiece(into), next);
                 if (count < 0) {
                     return;
                 }
@@ -106,7 +109,7 @@ public final class FileDisk implements Disk {
                 next += count;
             } catch (ClosedChannelException e) {
                 // It was evicted, or some reader was interrupted. Unless that was this one, open it again.
-                readers.asMap().remove(file, channel);
+                readers.asMap().remove(file, reader);
                 if (Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
@@ -116,7 +119,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(String file, long position, ByteBuffer bytes) throws IOException {
-        write(writerOf(file), position, bytes);
+        write(writerOf(file).channel(), position, bytes);
     }
 
     /** Direct I/O takes no fresh pages of memory, and leaves nothing for the kernel to write back in one burst. */
@@ -127,9 +130,9 @@ public final class FileDisk implements Disk {
         restAfter(System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
         long startNanos = System.nanoTime();
         long block = directBlockBytes;
-        FileChannel direct = isAligned(position, bytes, block) ? directWriterOf(file) : null;
+        NamedChannel direct = isAligned(position, bytes, block) ? directWriterOf(file) : null;
         if (direct != null) {
-            write(direct, position, bytes);
+            write(direct.channel(), position, bytes);
         } else {
             write(file, position, bytes);
             sync(file);
@@ -191,19 +194,51 @@ public final class FileDisk implements Disk {
 
     @Override
     public void truncate(String file, long size) throws IOException {
-        shorten(writerOf(file), size);
+        shorten(writerOf(file).channel(), size);
     }
 
     @Override
     public void sync(String file) throws IOException {
         long startNanos = System.nanoTime();
-        writerOf(file).force(false);
+        writerOf(file).channel().force(false);
         syncs.onSynced(startNanos, System.nanoTime());
+        // P1: after the sync, so that no vote rests on bytes that were written once the name had gone.
+        requireNameOf(file);
+    }
+
+    @Override
+    public void checkOpenFiles() throws IOException {
+        lock.requireItsName();
+        for (String file : writers.keySet()) {
+            requireNameOf(file);
+        }
+        // The next read then meets what a restart would, and has it repaired if that is damaged or missing.
+        readers.asMap().values().removeIf(reader -> !reader.hasItsName());
+    }
+
+    private void requireNameOf(String file) throws LostNameException {
+        requireNameOf(writers.get(file));
+        requireNameOf(directWriters.get(file));
+    }
+
+    private static void requireNameOf(@Nullable NamedChannel writer) throws LostNameException {
+        if (writer == null) {
+            return;
+        }
+        try {
+            writer.requireItsName();
+        } catch (LostNameException e) {
+            // Another of the store's threads may just have renamed or deleted it, and closes it before that.
+            if (writer.channel().isOpen()) {
+                throw e;
+            }
+        }
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
         requireOpen();
+        requireNameOf(from);
         closeWriter(from);
         closeWriter(to);
         Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
@@ -242,6 +277,7 @@ public final class FileDisk implements Disk {
     @Override
     public boolean link(String file, String otherName) throws IOException {
         requireOpen();
+        requireNameOf(file);
         try {
             if (!countsNames()) {
                 return false;
@@ -295,12 +331,12 @@ public final class FileDisk implements Disk {
         return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
     }
 
-    private FileChannel readerOf(String file) throws IOException {
+    private NamedChannel readerOf(String file) throws IOException {
         requireOpen();
         try {
             return readers.get(file, _ -> {
                 try {
-                    return FileChannel.open(folder.resolve(file), StandardOpenOption.READ);
+                    return NamedChannel.open(folder.resolve(file), StandardOpenOption.READ);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -320,22 +356,22 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private FileChannel writerOf(String file) throws IOException {
+    private NamedChannel writerOf(String file) throws IOException {
         requireOpen();
-        FileChannel writer = writers.get(file);
+        NamedChannel writer = writers.get(file);
         if (writer == null) {
-            writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE);
+            writer = NamedChannel.open(folder.resolve(file), StandardOpenOption.WRITE);
             writers.put(file, writer);
         }
         return writer;
     }
 
-    private @Nullable FileChannel directWriterOf(String file) throws IOException {
+    private @Nullable NamedChannel directWriterOf(String file) throws IOException {
         requireOpen();
-        FileChannel writer = directWriters.get(file);
+        NamedChannel writer = directWriters.get(file);
         if (writer == null) {
             try {
-                writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE, directOption());
+                writer = NamedChannel.open(folder.resolve(file), StandardOpenOption.WRITE, directOption());
                 directWriters.put(file, writer);
             } catch (IOException | UnsupportedOperationException | ReflectiveOperationException refused) {
                 // If the file itself is at fault, the ordinary write says so.
@@ -360,17 +396,17 @@ public final class FileDisk implements Disk {
 
     private void closeWriter(String file) throws IOException {
         for (var channels : List.of(writers, directWriters)) {
-            FileChannel writer = channels.remove(file);
+            NamedChannel writer = channels.remove(file);
             if (writer != null) {
-                writer.close();
+                writer.channel().close();
             }
         }
     }
 
-    private static void closeReader(@Nullable FileChannel channel) {
+    private static void closeReader(@Nullable NamedChannel reader) {
         try {
-            if (channel != null) {
-                channel.close();
+            if (reader != null) {
+                reader.channel().close();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

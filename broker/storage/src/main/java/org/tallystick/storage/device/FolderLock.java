@@ -18,11 +18,11 @@ public final class FolderLock implements Closeable {
     private static final Set<Path> HELD_BY_THIS_PROCESS = ConcurrentHashMap.newKeySet();
 
     private final Path folder;
-    private final FileChannel channel;
+    private final NamedChannel file;
 
-    private FolderLock(Path folder, FileChannel channel) {
+    private FolderLock(Path folder, NamedChannel file) {
         this.folder = folder;
-        this.channel = channel;
+        this.file = file;
     }
 
     static FolderLock acquire(Path folder) throws IOException {
@@ -30,20 +30,27 @@ public final class FolderLock implements Closeable {
         if (!HELD_BY_THIS_PROCESS.add(real)) {
             throw inUse(folder);
         }
-        FileChannel channel = null;
+        NamedChannel file = null;
         try {
-            channel = FileChannel.open(real.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            if (channel.tryLock() == null) {
+            FileChannel.open(real.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+                    .close();
+            file = NamedChannel.open(real.resolve(FILE), StandardOpenOption.WRITE);
+            if (file.channel().tryLock() == null) {
                 throw inUse(folder);
             }
-            return new FolderLock(real, channel);
+            return new FolderLock(real, file);
         } catch (IOException | RuntimeException e) {
-            if (channel != null) {
-                channel.close();
+            if (file != null) {
+                file.channel().close();
             }
             HELD_BY_THIS_PROCESS.remove(real);
             throw e;
         }
+    }
+
+    /** A copy in its place bears no lock, and would let a second node in. */
+    void requireItsName() throws LostNameException {
+        file.requireItsName();
     }
 
     /** Keeps nodes out until the channel is closed, and writes nothing. Null if no node has ever run in the folder. */
@@ -78,8 +85,8 @@ public final class FolderLock implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (channel.isOpen()) {
-            channel.close();
+        if (file.channel().isOpen()) {
+            file.channel().close();
             HELD_BY_THIS_PROCESS.remove(folder);
         }
     }

@@ -20,6 +20,13 @@ public final class StorageException extends RuntimeException {
                     Start the node again, and it rebuilds the index from its history files. Check the disk.\
                     """.formatted(folder, cause.getMessage()), cause);
         }
+        if (cause instanceof LostNameException lost) {
+            return new StorageException("""
+                    %s was replaced, moved or deleted while this node ran, so a restart would not find what it writes.
+                    The node stops. Let no tool rewrite files in the data folder of a running node. Start it again once the folder is complete.
+                    If the folder then lacks any of its votes, it counts as restored, and the node catches up before it votes again.\
+                    """.formatted(lost.getFile()), cause);
+        }
         return new StorageException("""
                 Cannot write or read the data folder %s (%s).
                 The node stops. Nothing that it acknowledged or voted for is lost, and the other members carry on.

@@ -39,7 +39,7 @@ public final class JournalWriter {
     private final SegmentSupply supply;
     private final CRC32C checksum = new CRC32C();
     private final ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
-    private long sequence;
+    private volatile long sequence;
     private volatile int segment;
     private int offset;
     private long fileBytes;
@@ -77,6 +77,11 @@ public final class JournalWriter {
         if (fileBytes < offset || disk.hasOtherName(Segments.name(segment))) {
             supply.prepareAfter(segment, 0);
         }
+    }
+
+    /** The number of the last frame that has been synced. Any thread may call it. */
+    public long lastSequence() {
+        return sequence;
     }
 
     /** For the appending thread. If so, another should call {@link #prepareSegment}; until then this segment grows. */

@@ -56,6 +56,11 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
+    public void checkOpenFiles() throws IOException {
+        disk.checkOpenFiles();
+    }
+
+    @Override
     public void syncFolder() throws IOException {
         dawdle();
         disk.syncFolder();
