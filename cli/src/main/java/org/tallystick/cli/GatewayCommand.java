@@ -1,12 +1,8 @@
 package org.tallystick.cli;
 
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,14 +172,7 @@ final class GatewayCommand implements Callable<Integer> {
                     Path app)
             throws IOException {
         ClientProfile.read(app);
-        Optional<Console> terminal = Terminal.find();
-        String password = terminal.isPresent()
-                ? new String(terminal.get().readPassword("Password for %s: ", name))
-                : new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
-        if (password == null || password.isEmpty()) {
-            throw new CommandException("No password was given, so nothing was changed.");
-        }
-        new Users(file).set(name, password, app);
+        new Users(file).set(name, NewPassword.askFor(name), app);
         System.out.println(name + " can log in now.");
     }
 

@@ -129,7 +129,7 @@ public final class Gateway implements AutoCloseable {
                 .join();
     }
 
-    /** Empty while it can serve all its apps' groups and idempotent producers, or knows who does. An app that is revoked does not count. */
+    /** Empty while users can log in, and it can serve all its apps' groups and idempotent producers, or knows who does. An app that is revoked does not count. */
     public Optional<String> whyNotReady() {
         List<String> unserved = apps.all().stream()
                 .filter(shared -> !shared.claim().isValid()
@@ -138,7 +138,7 @@ public final class Gateway implements AutoCloseable {
                 .map(shared -> shared.app().name())
                 .toList();
         return unserved.isEmpty()
-                ? Optional.empty()
+                ? listener.whyNobodyLogsIn()
                 : Optional.of("No quorum confirms that this gateway serves " + String.join(", ", unserved) + ".");
     }
 

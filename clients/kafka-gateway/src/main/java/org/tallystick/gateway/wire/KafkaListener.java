@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -103,6 +104,10 @@ public final class KafkaListener implements AutoCloseable {
     /** One of its threads, for state that several connections share. */
     public ScheduledExecutorService nextThread() {
         return threads.next();
+    }
+
+    public Optional<String> whyNobodyLogsIn() {
+        return loginFiles == null ? Optional.empty() : loginFiles.whyNobodyLogsIn();
     }
 
     @Override

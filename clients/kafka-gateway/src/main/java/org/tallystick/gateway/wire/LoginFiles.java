@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.FollowedFile;
 
 /** Looks at the files of a gateway with users every second, and makes their changes take effect. Thread-safe. */
 final class LoginFiles implements AutoCloseable {
@@ -24,10 +26,11 @@ final class LoginFiles implements AutoCloseable {
     }
 
     private final Users users;
+    private final LastKnownUsers lastKnown;
     private final ServerCertificate certificate;
     private final Map<Channel, Login> logins = new ConcurrentHashMap<>();
     private Set<Integer> wrongLines = Set.of();
-    private boolean wasUnreadable;
+    private volatile boolean wasUnreadable;
 
     /** A slow disk must not hold up a thread that serves sockets. */
     private final ScheduledExecutorService thread =
@@ -35,11 +38,20 @@ final class LoginFiles implements AutoCloseable {
 
     LoginFiles(LoginPolicy.ByPassword files) throws IOException {
         this.users = files.users();
-        this.certificate = new ServerCertificate(files);
+        this.certificate =
+                new ServerCertificate(new FollowedFile(files.certificateChain()), new FollowedFile(files.privateKey()));
+        lastKnown = new LastKnownUsers(users);
+        users.warning().ifPresent(LOG::warn);
         repeat(certificate::reload, "The earlier certificate stays in use");
-        repeat(
-                this::disconnectRemovedUsers,
-                "Nobody can log in or stay connected until " + users.file() + " can be read");
+        repeat(this::disconnectRemovedUsers, nobodyLogsIn());
+    }
+
+    Optional<String> whyNobodyLogsIn() {
+        return wasUnreadable ? Optional.of(nobodyLogsIn() + ". See the gateway's log.") : Optional.empty();
+    }
+
+    private String nobodyLogsIn() {
+        return "Nobody can log in until " + users.file() + " can be read";
     }
 
     /** Returns the handler that puts TLS on the connection. */
@@ -73,11 +85,15 @@ final class LoginFiles implements AutoCloseable {
         logins.forEach((channel, login) -> login.account().ifPresent(account -> admitted.put(channel, account)));
         Users.Contents contents;
         try {
-            contents = users.read();
+            contents = lastKnown.read();
             wasUnreadable = false;
         } catch (IOException e) {
-            // Any of them may have been removed. One failure is let pass, as an editor may be replacing the file.
-            if (wasUnreadable) {
+            // One failure is let pass, as an editor may be replacing the file.
+            if (wasUnreadable && !admitted.isEmpty() && !lastKnown.isUnchanged()) {
+                LOG.warn(
+                        "Closed all connections, since any user may have been removed from {}: {}",
+                        users.file(),
+                        e.toString());
                 admitted.keySet().forEach(Channel::close);
             }
             wasUnreadable = true;

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.FollowedFile;
 
 /** The certificate and key that the gateway shows its clients. They follow their files, so a renewal needs no restart. */
 final class ServerCertificate {
@@ -23,13 +24,17 @@ final class ServerCertificate {
 
     private record Pem(String chain, String key) {}
 
-    private final LoginPolicy.ByPassword files;
+    private final FollowedFile chain;
+    private final FollowedFile key;
     private Pem lastRead;
     private volatile SslContext context;
 
-    ServerCertificate(LoginPolicy.ByPassword files) throws IOException {
-        this.files = files;
-        this.lastRead = read(files);
+    ServerCertificate(FollowedFile chain, FollowedFile key) throws IOException {
+        this.chain = chain;
+        this.key = key;
+        chain.warning().ifPresent(LOG::warn);
+        key.warning().ifPresent(LOG::warn);
+        this.lastRead = read();
         this.context = contextOf(lastRead);
     }
 
@@ -40,18 +45,22 @@ final class ServerCertificate {
 
     /** @throws IOException if the files are of no use, and then the earlier ones stay in force */
     void reload() throws IOException {
-        Pem found = read(files);
+        Pem found = read();
         if (!found.equals(lastRead)) {
             lastRead = found;
             context = contextOf(found);
-            LOG.warn("New connections get the renewed certificate in {}.", files.certificateChain());
+            LOG.warn("New connections get the renewed certificate in {}.", chain.path());
         }
     }
 
-    private static Pem read(LoginPolicy.ByPassword files) throws IOException {
-        return new Pem(
-                Files.readString(files.certificateChain(), StandardCharsets.ISO_8859_1),
-                Files.readString(files.privateKey(), StandardCharsets.ISO_8859_1));
+    private Pem read() throws IOException {
+        return new Pem(textOf(chain), textOf(key));
+    }
+
+    private static String textOf(FollowedFile file) throws IOException {
+        String text = Files.readString(file.path(), StandardCharsets.ISO_8859_1);
+        file.requireNotReplaced();
+        return text;
     }
 
     private static SslContext contextOf(Pem pem) throws IOException {

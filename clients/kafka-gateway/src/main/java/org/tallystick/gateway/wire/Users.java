@@ -24,6 +24,7 @@ import javax.crypto.spec.PBEKeySpec;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
+import org.tallystick.config.FollowedFile;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.roster.Names;
 
@@ -31,7 +32,7 @@ import org.tallystick.ledger.roster.Names;
  * The file of a gateway's users. A line is {@code name salt hash profile}, or blank, or a comment that begins with {@code #}. Any
  * other line admits nobody. Changes need no restart.
  */
-public record Users(Path file) {
+public final class Users {
     private static final int ITERATIONS = 100_000;
     private static final int SALT_BYTES = 16;
     private static final int HASH_BITS = 256;
@@ -49,6 +50,27 @@ public record Users(Path file) {
 
     /** @param entry the one by which the user has logged in. The login lasts as long as the file has it */
     record Account(String name, Entry entry, ClientProfile profile) {}
+
+    private final FollowedFile followed;
+    private final Path file;
+
+    public Users(Path file) {
+        this(new FollowedFile(file));
+    }
+
+    Users(FollowedFile followed) {
+        this.followed = followed;
+        file = followed.path();
+    }
+
+    public Path file() {
+        return file;
+    }
+
+    /** See {@link FollowedFile#warning}. */
+    Optional<String> warning() {
+        return followed.warning();
+    }
 
     /** Adds a user, or replaces the one of that name. */
     public void set(String name, String password, Path profile) throws IOException {
@@ -69,10 +91,12 @@ public record Users(Path file) {
         return Files.exists(file) && replace(name, "");
     }
 
+    /** @throws FollowedFile.ReplacedException rather than admit somebody by a file from which they may have been removed */
     public Contents read() throws IOException {
         var entries = new HashMap<String, Entry>();
         var wrongLines = new ArrayList<Integer>();
         List<byte[]> lines = lines();
+        followed.requireNotReplaced();
         for (int i = 0; i < lines.size(); i++) {
             String text = textOf(lines.get(i));
             Matcher fields = ENTRY.matcher(text);

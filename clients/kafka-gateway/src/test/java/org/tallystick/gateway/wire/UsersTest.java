@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.config.FollowedFile;
 
 class UsersTest {
     private final Users users;
@@ -69,5 +73,54 @@ class UsersTest {
 
         assertThatThrownBy(() -> users.remove("ana")).hasMessageContaining("Nothing was changed");
         assertThat(users.file()).hasContent(clean);
+    }
+
+    /** OUT-13. The table is as Linux shows it once `remove-user` has replaced the file, or an editor has kept it as a backup. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/srv/users//deleted", "/srv/users~"})
+    void nobodyLogsInByAMountedFileThatHasBeenReplacedOutside(String source) throws IOException {
+        var mounted = new Users(new FollowedFile(users.file(), mountFrom("/srv/users")));
+        var lastKnown = new LastKnownUsers(mounted);
+        assertThat(mounted.warning()).isPresent();
+        assertThat(lastKnown.read().entries()).containsKey("ana");
+
+        mountFrom(source);
+
+        assertThatThrownBy(() -> mounted.accountOf("ana", "secret"))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("Mount its folder");
+        assertThatThrownBy(lastKnown::read).isInstanceOf(FollowedFile.ReplacedException.class);
+        assertThat(lastKnown.isUnchanged()).isFalse();
+    }
+
+    @Test
+    void aGatewayDoesNotStartOnAMountedFileThatWasReplacedBefore() throws IOException {
+        var mounted = new Users(new FollowedFile(users.file(), mountFrom("/srv/users//deleted")));
+
+        assertThatThrownBy(mounted::read).isInstanceOf(FollowedFile.ReplacedException.class);
+    }
+
+    @Test
+    void aFailureToReadRemovesNobodyUnlessTheFileHasChanged() throws IOException {
+        Path table = mountFrom("/srv/users");
+        var lastKnown = new LastKnownUsers(new Users(new FollowedFile(users.file(), table)));
+        lastKnown.read();
+        Files.delete(table);
+        Files.createDirectory(table);
+
+        assertThatThrownBy(lastKnown::read).isInstanceOf(IOException.class);
+        assertThat(lastKnown.isUnchanged()).isTrue();
+
+        users.remove("ana");
+
+        assertThatThrownBy(lastKnown::read).isInstanceOf(IOException.class);
+        assertThat(lastKnown.isUnchanged()).isFalse();
+    }
+
+    private Path mountFrom(String source) throws IOException {
+        return Files.writeString(
+                users.file().resolveSibling("mountinfo"),
+                "21 1 8:1 / / rw - ext4 /dev/sda1 rw\n22 21 8:1 /a\\040b /my\\040files rw - ext4 /dev/sda1 rw\n23 21 8:1 "
+                        + source + " " + users.file().toRealPath() + " rw - ext4 /dev/sda1 rw\n");
     }
 }
