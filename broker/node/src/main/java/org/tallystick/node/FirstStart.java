@@ -75,9 +75,10 @@ public final class FirstStart {
     /**
      * Gives the node its first mark if that is due, and uses up every permit. Call it before the data folder is opened.
      *
-     * @throws ConfigException as {@link #isDue} does
+     * @throws ConfigException as {@link #isDue} does, or if the mark would not last
      */
     public void admit() {
+        MarkPlace.ON_THIS_MACHINE.requireLasting(config.markFolder(), config.dataFolder());
         try {
             if (isDue()) {
                 mark.begin();

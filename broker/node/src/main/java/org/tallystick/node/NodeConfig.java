@@ -140,7 +140,7 @@ public record NodeConfig(
 
     private static NodeConfig parse(Path file, JsonSection in) {
         Roster roster = RosterStore.latestOf(
-                RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in), in.path("keys"));
+                RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in, file), in.path("keys"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(
@@ -177,7 +177,7 @@ public record NodeConfig(
                 in.path("keys"),
                 inUse.file,
                 in.path("data"),
-                parseMarkFolder(in),
+                parseMarkFolder(in, file),
                 peerListen,
                 clientListen,
                 httpListen,
@@ -210,10 +210,11 @@ public record NodeConfig(
         };
     }
 
-    private static Path parseMarkFolder(JsonSection in) {
+    private static Path parseMarkFolder(JsonSection in, Path file) {
         Path data = in.path("data").toAbsolutePath().normalize();
         if (!in.has("markFolder")) {
-            return data.resolve("..").normalize();
+            return MarkPlace.ON_THIS_MACHINE.byDefault(
+                    data, file.toAbsolutePath().resolveSibling(".").normalize());
         }
         Path folder = in.path("markFolder").toAbsolutePath().normalize();
         if (folder.startsWith(data) || !Files.isDirectory(folder)) {

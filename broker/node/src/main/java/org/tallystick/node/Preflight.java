@@ -61,6 +61,7 @@ public final class Preflight {
 
     /** @throws ConfigException if a start would refuse what the data folder holds, or the marks beside it */
     public static void requireFolders(NodeConfig config) {
+        MarkPlace.ON_THIS_MACHINE.requireLasting(config.markFolder(), config.dataFolder());
         if (Files.exists(config.markFolder())) {
             RollbackMark.requireWritable(RollbackMark.fileOf(config));
         }
