@@ -23,13 +23,22 @@ public final class ColdCounters {
     public final LongAdder auditRounds = new LongAdder();
     public final LongAdder scrubRounds = new LongAdder();
 
+    volatile boolean hasLastRequestFailed;
+    volatile boolean hasLastUploadFailed;
+
     private final Consumer<String> warnings;
 
     ColdCounters(Consumer<String> warnings) {
         this.warnings = warnings;
     }
 
+    /** A store that is full, or whose keys may only read, still answers most requests. */
+    public boolean isFailing() {
+        return hasLastRequestFailed || hasLastUploadFailed;
+    }
+
     void onFailure(IOException failure) {
+        hasLastRequestFailed = true;
         failures.increment();
         warnings.accept(
                 "Cold history is out of order: " + failure.getMessage() + ". Nothing is lost. History stays on the disk"

@@ -18,6 +18,9 @@ final class DecisionKeeper {
     private long keptGovernance;
     private long readAgainAtMillis;
 
+    /** A put that has failed here may yet take effect in the store, after any later one. */
+    private @Nullable StoredDecisions oldestInDoubt;
+
     DecisionKeeper(ColdParts parts, boolean ordersGovernance) {
         this.parts = parts;
         this.ordersGovernance = ordersGovernance;
@@ -33,9 +36,9 @@ final class DecisionKeeper {
             keptGovernance = 0;
         }
         var own = new StoredDecisions(parts.store().localLog().enactedRecovery(), EpochProof.chainOf(roster));
-        if (kept == null || !kept.reaches(own)) {
+        if (kept == null || !kept.reaches(own) || (oldestInDoubt != null && !oldestInDoubt.reaches(own))) {
             if (!isStored(own)) {
-                parts.bucket().putDecisions(own);
+                put(own);
                 if (!isStored(own)) {
                     throw parts.bucket().notGivenBack();
                 }
@@ -50,6 +53,15 @@ final class DecisionKeeper {
             }
         }
         return Math.min(ColdHistory.LONGEST_REST_MILLIS, parts.settings().uploadMillis() / 2);
+    }
+
+    private void put(StoredDecisions own) throws IOException {
+        try {
+            parts.bucket().putDecisions(own);
+        } catch (IOException e) {
+            oldestInDoubt = oldestInDoubt == null ? own : oldestInDoubt;
+            throw e;
+        }
     }
 
     private boolean isStored(StoredDecisions own) throws IOException {

@@ -14,6 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
 import org.tallystick.cold.segment.SegmentDirectory;
@@ -304,8 +305,18 @@ final class NodeBucket {
         }
     }
 
-    /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */
     private void store(String key, byte[] bytes) throws IOException {
+        try {
+            stampAndPut(key, bytes);
+            counters.hasLastUploadFailed = false;
+        } catch (IOException e) {
+            counters.hasLastUploadFailed = true;
+            throw e;
+        }
+    }
+
+    /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */
+    private void stampAndPut(String key, byte[] bytes) throws IOException {
         var _ = request(() -> {
             if (!isStamped) {
                 List<String> fingerprints = seal.fingerprints();
@@ -336,7 +347,8 @@ final class NodeBucket {
     }
 
     /**
-     * A store that checks its own data reports rot as an error, just as it does an outage.
+     * A store that checks its own data reports rot as an error, just as it does an outage. But one that throttles does so for
+     * each prefix by itself, so that answer never counts.
      *
      * @throws MalformedException if the object keeps failing, while the store serves another after each failure
      */
@@ -345,7 +357,7 @@ final class NodeBucket {
             try {
                 return objects.get(key, from, length);
             } catch (IOException e) {
-                if (isTimeout(e) || !servesAStamp()) {
+                if (e instanceof BusyStoreException || isTimeout(e) || !servesAStamp()) {
                     throw e;
                 }
                 if (failures == FAILURES_OF_A_DAMAGED_OBJECT && !guessesDamage) {
@@ -399,7 +411,9 @@ final class NodeBucket {
         }
         try {
             requireKnownSeal();
-            return request.make();
+            T answer = request.make();
+            counters.hasLastRequestFailed = false;
+            return answer;
         } catch (IOException e) {
             throw failed(e);
         }

@@ -562,6 +562,32 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThat(after.rescued()).hasSize(1);
     }
 
+    @Test
+    void decisionsThatReachTheStoreLongAfterTheirPutHasFailedAreWrittenOverAtOnce() throws IOException {
+        objects.delaysDecisions = true;
+        node.pass(1);
+        assertThat(node.cold().counters().isFailing()).isTrue();
+        objects.delaysDecisions = false;
+        log.publish(10, 1000);
+        log.recover();
+        node.follow();
+        node.pass(1);
+        assertThat(storedRecovery()).isEqualTo(1);
+        assertThat(node.cold().counters().isFailing()).isFalse();
+
+        for (var late : objects.delayed.entrySet()) {
+            objects.put(late.getKey(), late.getValue());
+        }
+        assertThat(storedRecovery()).isZero();
+        node.pass(1);
+
+        assertThat(storedRecovery()).isEqualTo(1);
+    }
+
+    private int storedRecovery() throws IOException {
+        return bucketUnder(ColdNode.SEAL).decisions().orElseThrow().enacted().number();
+    }
+
     private NodeBucket bucketUnder(Seal seal) {
         return NodeBucket.forARecovery(new ColdStore(objects, seal, ColdNode.SETTINGS), log.seat());
     }

@@ -143,6 +143,21 @@ abstract class ColdHistoryContract {
         assertThatAllIsAnsweredAsByThePeer();
     }
 
+    /** OUT-19. */
+    @Test
+    void segmentsThatAreThrottledWhileTheRestIsServedAreNotDamaged() {
+        grow(3, Retention.DEFAULT);
+        goCold();
+        objects.throttled.addAll(objects.segments());
+
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+
+        assertThat(node.cold().counters().failures.sum()).isPositive();
+        assertThat(node.cold().counters().faults.sum()).isZero();
+        objects.throttled.clear();
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
     @Test
     void whatIsOnTheDiskIsFoundWithoutTheStore() {
         grow(4, Retention.DEFAULT);

@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
 
@@ -29,6 +32,7 @@ class ColdMinioTest extends ColdHistoryContract {
     private static Process server;
     private static URI endpoint;
     private static int buckets;
+    private static Path drive;
 
     @BeforeAll
     static void startServer(@TempDir Path folder) throws IOException, InterruptedException {
@@ -40,13 +44,9 @@ class ColdMinioTest extends ColdHistoryContract {
         try (var free = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
             endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
         }
+        drive = folder.resolve("data");
         var command = new ProcessBuilder(
-                program,
-                "server",
-                "--quiet",
-                "--address",
-                endpoint.getAuthority(),
-                folder.resolve("data").toString());
+                program, "server", "--quiet", "--address", endpoint.getAuthority(), drive.toString());
         command.environment().clear();
         command.environment()
                 .putAll(Map.of(
@@ -86,7 +86,7 @@ class ColdMinioTest extends ColdHistoryContract {
     }
 
     private static S3Objects.Settings settings(String bucket, String secret) {
-        return new S3Objects.Settings(endpoint, "us-east-1", bucket, USER, secret);
+        return new S3Objects.Settings(endpoint, "us-east-1", bucket, () -> new S3Objects.Keys(USER, secret));
     }
 
     @Override
@@ -103,8 +103,30 @@ class ColdMinioTest extends ColdHistoryContract {
                 assertThatThrownBy(() -> store.get("a/b", 0, 1))
                         .isInstanceOf(IOException.class)
                         .hasMessageContaining(wrong.bucket())
-                        .hasMessageNotContaining(wrong.secretKey());
+                        .hasMessageNotContaining(wrong.keys().get().secretKey());
             }
+        }
+    }
+
+    /** OUT-19. It reports rot with the status by which S3 throttles. */
+    @Test
+    void anObjectThatHasRottedOnTheServersDriveIsNotTakenForThrottled() throws IOException {
+        byte[] bytes = new byte[1 << 20];
+        new Random(1).nextBytes(bytes);
+        try (var store = new S3Objects(settings("first", SECRET))) {
+            store.put("rotten", bytes);
+            try (Stream<Path> files = Files.walk(drive.resolve("first/rotten"))) {
+                Path part = files.filter(file -> file.endsWith("part.1"))
+                        .findFirst()
+                        .orElseThrow();
+                byte[] stored = Files.readAllBytes(part);
+                stored[1000] ^= 1;
+                Files.write(part, stored);
+            }
+
+            assertThatThrownBy(() -> store.get("rotten", 0, bytes.length))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(BusyStoreException.class);
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.log.Limits;
@@ -17,11 +18,19 @@ final class FaultyObjects implements ObjectStore {
     boolean isDown;
     boolean spoilsUploads;
     int listings;
+
+    /** A put of the decisions fails, and leaves its bytes here for the test to store later. */
+    boolean delaysDecisions;
+
+    final Map<String, byte[]> delayed = new HashMap<>();
     long capacityBytes = Long.MAX_VALUE;
     private final Map<String, Integer> sizes = new HashMap<>();
 
     /** Each fails every read until it is written anew. */
     final Set<String> unreadable = new HashSet<>();
+
+    /** Reads of these are to be tried again later. */
+    final Set<String> throttled = new HashSet<>();
 
     final TreeSet<String> keys = new TreeSet<>();
     private final ObjectStore real;
@@ -51,6 +60,10 @@ final class FaultyObjects implements ObjectStore {
         if (usedBytes() + bytes.length > capacityBytes) {
             throw new IOException("No space left on device");
         }
+        if (delaysDecisions && key.endsWith("/decisions")) {
+            delayed.put(key, bytes);
+            throw new IOException("Read timed out");
+        }
         byte[] kept = bytes.clone();
         kept[kept.length / 2] ^= (byte) (spoilsUploads ? 1 : 0);
         reached().put(key, kept);
@@ -61,7 +74,9 @@ final class FaultyObjects implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key, int from, int length) throws IOException {
-        if (unreadable.contains(key)) {
+        if (throttled.contains(key)) {
+            throw new BusyStoreException("SlowDown", new IOException("503"));
+        } else if (unreadable.contains(key)) {
             throw new IOException("Input/output error");
         }
         return reached().get(key, from, length);

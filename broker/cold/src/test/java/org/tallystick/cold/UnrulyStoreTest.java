@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -14,7 +15,9 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.GuardedObjects;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
@@ -70,6 +73,33 @@ class UnrulyStoreTest {
         }
     }
 
+    /** OUT-19. */
+    @ParameterizedTest
+    @CsvSource({
+        "503, SlowDown, true",
+        "503, ServiceUnavailable, true",
+        "429, TooManyRequests, true",
+        "504, GatewayTimeout, true",
+        "400, RequestLimitExceeded, true",
+        "500, InternalError, false",
+        "503, SlowDownRead, false"
+    })
+    void anAnswerThatAsksToTryLaterIsToldFromOneThatMayMeanRot(int status, String code, boolean isBusy) {
+        byte[] page = ("<Error><Code>" + code + "</Code></Error>").getBytes(StandardCharsets.UTF_8);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(status, page.length);
+                exchange.getResponseBody().write(page);
+            }
+        });
+        try (ObjectStore store = bucket(GuardedObjects.DEADLINE)) {
+            assertThatThrownBy(() -> store.get("a/b", 0, 1))
+                    .isInstanceOf(IOException.class)
+                    .satisfies(failure ->
+                            assertThat(failure instanceof BusyStoreException).isEqualTo(isBusy));
+        }
+    }
+
     @Test
     void aCallEndsAtItsDeadline() {
         server.createContext("/", _ -> {});
@@ -94,6 +124,8 @@ class UnrulyStoreTest {
     private ObjectStore bucket(Duration deadline) {
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         return new GuardedObjects(
-                new S3Objects(new S3Objects.Settings(endpoint, "us-east-1", "history", "user", "secret")), deadline);
+                new S3Objects(new S3Objects.Settings(
+                        endpoint, "us-east-1", "history", () -> new S3Objects.Keys("user", "secret"))),
+                deadline);
     }
 }

@@ -19,7 +19,6 @@ import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
 import org.tallystick.cold.segment.Seal;
 import org.tallystick.config.AtomicFile;
-import org.tallystick.config.JsonFile;
 import org.tallystick.config.JsonSection;
 import org.tallystick.config.KeyFile;
 import org.tallystick.ledger.codec.MalformedException;
@@ -86,17 +85,10 @@ public final class ColdConfig {
     }
 
     private static Supplier<ObjectStore> bucketIn(JsonSection in) {
-        List<String> keys = JsonFile.read(
-                KeyFile.requirePrivate(in.path("credentials")),
-                "file of the bucket's credentials",
-                file -> List.of(file.text("accessKey"), file.text("secretKey")));
+        var keys = new BucketKeys(in.path("credentials"));
         try {
-            var settings = new S3Objects.Settings(
-                    new URI(in.text("endpoint")),
-                    in.text("region"),
-                    in.text("bucket"),
-                    keys.getFirst(),
-                    keys.getLast());
+            var settings =
+                    new S3Objects.Settings(new URI(in.text("endpoint")), in.text("region"), in.text("bucket"), keys);
             return () -> new S3Objects(settings);
         } catch (URISyntaxException e) {
             throw in.wrong("endpoint", "must be an address such as https://s3.example.org");

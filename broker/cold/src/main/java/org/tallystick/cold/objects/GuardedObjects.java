@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
@@ -20,13 +22,21 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Whatever a store or its library does, each call ends within a deadline, with an answer or an {@link IOException}. A hung mount or a
- * blocked write cannot be aborted, so calls run on threads of their own, which are left behind. Thread-safe.
+ * blocked write cannot be aborted, so calls run on threads of their own, which are left behind. A put or a delete that is left
+ * behind may still take effect, so no later one of its key begins before it has ended. Thread-safe.
  */
 public final class GuardedObjects implements ObjectStore {
     public static final Duration DEADLINE = Duration.ofMinutes(2);
 
     /** Well above the threads that a node has for its store. With so many left behind, further calls fail at once. */
     private static final int MAX_CALLS = 128;
+
+    /** By store and key. It is for the whole process, since a change that hangs can outlast its store. */
+    private static final Map<String, CountDownLatch> CHANGES_UNDER_WAY = new ConcurrentHashMap<>();
+
+    private interface Change {
+        void make() throws IOException;
+    }
 
     private final ObjectStore store;
     private final Duration deadline;
@@ -46,10 +56,7 @@ public final class GuardedObjects implements ObjectStore {
 
     @Override
     public void put(String key, byte[] bytes) throws IOException {
-        var _ = call(() -> {
-            store.put(key, bytes);
-            return key;
-        });
+        change(key, () -> store.put(key, bytes));
     }
 
     @Override
@@ -70,9 +77,27 @@ public final class GuardedObjects implements ObjectStore {
 
     @Override
     public void delete(String key) throws IOException {
+        change(key, () -> store.delete(key));
+    }
+
+    private void change(String key, Change change) throws IOException {
+        String object = store + " " + key;
         var _ = call(() -> {
-            store.delete(key);
-            return key;
+            var ended = new CountDownLatch(1);
+            try {
+                for (CountDownLatch earlier; (earlier = CHANGES_UNDER_WAY.putIfAbsent(object, ended)) != null; ) {
+                    earlier.await();
+                }
+                // Its caller may have given up before it had its turn, and a later change may have taken that turn.
+                if (Thread.interrupted()) {
+                    throw new InterruptedException();
+                }
+                change.make();
+                return key;
+            } finally {
+                CHANGES_UNDER_WAY.remove(object, ended);
+                ended.countDown();
+            }
         });
     }
 

@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -42,7 +43,21 @@ public final class S3Objects implements ObjectStore {
     private static final int PARTIAL_CONTENT = 206;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    public record Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
+    /** A timeout, too many requests, and a store or a gateway before it that is unavailable. */
+    private static final Set<Integer> TRY_LATER = Set.of(408, 429, 502, 503, 504);
+
+    /** With this code, and the status 503, MinIO says that too few of its drives have a sound copy of the object. */
+    private static final String NO_SOUND_COPY = "SlowDownRead";
+
+    public record Keys(String accessKey, String secretKey) {
+        @Override
+        public String toString() {
+            return "the keys of a bucket";
+        }
+    }
+
+    /** @param keys is asked at each request, so that new ones need no restart */
+    public record Settings(URI endpoint, String region, String bucket, Supplier<Keys> keys) {
         public Settings {
             if (!String.valueOf(endpoint.getScheme()).matches("https?")
                     || endpoint.getHost() == null
@@ -50,9 +65,9 @@ public final class S3Objects implements ObjectStore {
                 throw new IllegalArgumentException(
                         "the endpoint of cold history must be an address such as https://s3.example.org");
             }
-            if (Stream.of(region, bucket, accessKey, secretKey).anyMatch(String::isBlank)) {
+            if (region.isBlank() || bucket.isBlank()) {
                 throw new IllegalArgumentException(
-                        "cold history needs a region, a bucket, an access key and a secret key, and none has a default");
+                        "cold history needs a region and a bucket, and neither has a default");
             }
         }
 
@@ -79,8 +94,10 @@ public final class S3Objects implements ObjectStore {
         return S3Client.builder()
                 .endpointOverride(settings.endpoint)
                 .region(Region.of(settings.region))
-                .credentialsProvider(StaticCredentialsProvider.create(
-                        AwsBasicCredentials.create(settings.accessKey, settings.secretKey)))
+                .credentialsProvider(() -> {
+                    Keys keys = settings.keys.get();
+                    return AwsBasicCredentials.create(keys.accessKey, keys.secretKey);
+                })
                 // The mode "auto", which the environment could choose, asks a metadata address.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(
@@ -188,8 +205,19 @@ public final class S3Objects implements ObjectStore {
         try {
             return call.make();
         } catch (SdkException | UncheckedIOException e) {
-            throw new IOException("The " + settings + " failed: " + e.getMessage(), e);
+            String text = "The " + settings + " failed: " + e.getMessage();
+            throw e instanceof S3Exception answer && asksToTryLater(answer)
+                    ? new BusyStoreException(text, e)
+                    : new IOException(text, e);
         }
+    }
+
+    private static boolean asksToTryLater(S3Exception answer) {
+        String code = answer.awsErrorDetails() == null
+                ? null
+                : answer.awsErrorDetails().errorCode();
+        return !NO_SOUND_COPY.equals(code)
+                && (TRY_LATER.contains(answer.statusCode()) || answer.isThrottlingException());
     }
 
     @Override

@@ -36,6 +36,7 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
                         .register(meters));
         Gauge.builder("cold.overdue-seconds", () -> history.overdueMillis(platform.nowMicros() / 1000) / 1000)
                 .register(meters);
+        Gauge.builder("cold.failing", () -> counters.isFailing() ? 1 : 0).register(meters);
         history.chores(platform.rosters(), () -> platform.scrubRate().bytesPerSecond() / SCRUB_SLOWDOWN, isCatchingUp)
                 .forEach(chore -> runAfter(history.firstRestMillis(), chore, platform));
         history.surveys(isCatchingUp).forEach(survey -> runAfter(0, survey, platform));

@@ -52,7 +52,7 @@ public final class Doctor {
         findings.addAll(members.findings());
         findings.addAll(DiskChecks.run(config.dataFolder()));
         if (config.cold() != null) {
-            findings.add(coldHistory(config.cold(), config.seat()));
+            findings.add(coldHistory(config.cold(), config.seat(), running.flatMap(RunningNode::doubtAboutItsStore)));
         }
         findings.add(openFiles(
                 running.isPresent() ? "The node" : "A node started from this shell",
@@ -82,12 +82,12 @@ public final class Doctor {
                         "Move it to a machine with no network. No node needs it."));
     }
 
-    private static Finding coldHistory(ColdConfig config, Seat seat) {
+    private static Finding coldHistory(ColdConfig config, Seat seat, Optional<Finding> ofTheRunningNode) {
         try (ColdStore cold = config.open()) {
             cold.probe(seat);
-            return Finding.ok(
+            return ofTheRunningNode.orElseGet(() -> Finding.ok(
                     "cold store",
-                    "The " + cold.objects() + " writes, reads, lists and deletes, and bears no other seal.");
+                    "The " + cold.objects() + " writes, reads, lists and deletes, and bears no other seal."));
         } catch (IOException e) {
             return Finding.problem(
                     "cold store",

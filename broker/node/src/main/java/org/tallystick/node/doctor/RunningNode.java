@@ -11,9 +11,11 @@ import java.util.Optional;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.monitor.Monitoring;
 
 /** What the configured node says at {@code /ready}. */
-record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit) {
+record RunningNode(
+        boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit, String cold) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -35,7 +37,8 @@ record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String 
                     answer.path("healthy").asBoolean(),
                     answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
-                    answer.path("openFileLimit").asLong());
+                    answer.path("openFileLimit").asLong(),
+                    answer.path("cold").asText());
             return isThisNode ? Optional.of(node) : Optional.empty();
         } catch (IOException | IllegalArgumentException noAnswer) {
             return Optional.empty();
@@ -57,6 +60,24 @@ record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String 
                 ? Finding.ok("node", "It is running, and ready.")
                 : Finding.warning(
                         "node", "It is running, but not ready. " + problem, "See its log, and `tally status`.");
+    }
+
+    /** For a store that works with the files as they are now. The node may have been started with others. */
+    Optional<Finding> doubtAboutItsStore() {
+        return switch (cold) {
+            case Monitoring.COLD_IS_FAILING ->
+                Optional.of(Finding.problem(
+                        "cold store",
+                        "It works from here, but the running node's last upload or request has failed.",
+                        "See its log, and run this again. Restart it if \"cold\" or the seal has changed since its start,"
+                                + " or if the file of credentials is mounted by itself."));
+            case Monitoring.COLD_IS_OFF ->
+                Optional.of(Finding.warning(
+                        "cold store",
+                        "It writes, reads, lists and deletes, but the running node was started without it.",
+                        "Restart the node."));
+            default -> Optional.empty();
+        };
     }
 
     private static JsonNode ask(URI uri) throws IOException {

@@ -1,6 +1,7 @@
 package org.tallystick.node.monitor;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import org.tallystick.node.work.Meters;
 
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/guides/operations.md describes them. */
 public final class Monitoring {
+    public static final String COLD_IS_OFF = "off";
+    public static final String COLD_IS_FAILING = "failing";
+
     private final Seat seat;
     private final Supplier<Roster> latestRoster;
     private final HealthSampler healthSampler;
@@ -64,7 +68,13 @@ public final class Monitoring {
                 .put("exchange", seat.roster().exchange().toString())
                 .put("member", seat.roster().memberName(seat.member()))
                 .put("group", seat.groupId())
+                .put("cold", coldState())
                 .put("openFileLimit", OpenFiles.limit());
         return Response.of(problem.isEmpty() ? 200 : 503, "application/json", body + "\n");
+    }
+
+    private String coldState() {
+        Gauge failing = meters.find("cold.failing").gauge();
+        return failing == null ? COLD_IS_OFF : failing.value() == 0 ? "ok" : COLD_IS_FAILING;
     }
 }

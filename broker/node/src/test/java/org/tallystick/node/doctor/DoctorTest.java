@@ -46,11 +46,11 @@ class DoctorTest {
 
     @Test
     void aNodeThatSaysThatItIsStuckIsAProblem() {
-        assertThat(new RunningNode(false, false, false, "A write has waited.", 0)
+        assertThat(new RunningNode(false, false, false, "A write has waited.", 0, "ok")
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
-        assertThat(new RunningNode(false, true, false, "It is catching up.", 0)
+        assertThat(new RunningNode(false, true, false, "It is catching up.", 0, "ok")
                         .finding()
                         .verdict())
                 .isEqualTo(WARNING);
@@ -58,10 +58,25 @@ class DoctorTest {
 
     @Test
     void soIsOneWithoutAQuorum() {
-        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", 0)
+        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", 0, "ok")
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
+    }
+
+    /** OUT-16. */
+    @Test
+    void aStoreThatWorksFromHereIsNotWellUnlessItWorksForTheRunningNode() {
+        assertThat(new RunningNode(true, true, false, "", 0, "ok").doubtAboutItsStore())
+                .isEmpty();
+        assertThat(new RunningNode(true, true, false, "", 0, "failing")
+                        .doubtAboutItsStore()
+                        .map(Finding::verdict))
+                .contains(PROBLEM);
+        assertThat(new RunningNode(true, true, false, "", 0, "off")
+                        .doubtAboutItsStore()
+                        .map(Finding::verdict))
+                .contains(WARNING);
     }
 
     private static Finding clocks(long... aheadMillis) {
