@@ -85,9 +85,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0"}
             exp_annotations: {summary: "One more failure would stop group 0.", runbook: "docs/guides/operations.md#tallysticknomembertospare"}
+  - name: TallystickNoMemberToSpare fires if the other member only says that it votes
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_voters{member="a",group="0"}', values: 2x60}
+      - {series: 'tallystick_voters_slow{member="a",group="0"}', values: 1x60}
+      - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNoMemberToSpare
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "One more failure would stop group 0.", runbook: "docs/guides/operations.md#tallysticknomembertospare"}
   - name: TallystickNoMemberToSpare stays quiet
     interval: 1m
     input_series:
+      - {series: 'tallystick_voters_slow{member="a",group="0"}', values: 0x60}
       - {series: 'tallystick_voters{member="a",group="0"}', values: 2x60}
       - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
     alert_rule_test:

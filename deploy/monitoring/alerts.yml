@@ -36,7 +36,9 @@ groups:
           runbook: docs/guides/operations.md#tallystickgrouphalted
 
       - alert: TallystickNoMemberToSpare
-        expr: tallystick_voters == tallystick_quorum
+        expr: >-
+          tallystick_voters == tallystick_quorum
+          or (tallystick_voters > tallystick_quorum and tallystick_voters - tallystick_voters_slow <= tallystick_quorum)
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -179,6 +179,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-progress-17](bug-new-progress-17.md) | NEW-PROGRESS-17: after an outage that outlasted its ID, a message in an idle partition waited 100 s |
 | [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
 | [bug-new-progress-21](bug-new-progress-21.md) | NEW-PROGRESS-21: a leader that awaits the certificate of a decision is accused of being slow |
+| [bug-out-12](bug-out-12.md) | OUT-12: `/ready` and `tally status` allowed a stop that halted the exchange |
 
 ## Disks and storage
 
@@ -220,6 +221,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
 | [an-open-block-outlived-a-jump](an-open-block-outlived-a-jump.md) | A jump to a resume point during an archive pass lost batches and spoilt state files |
 | [a-strayed-log-disowned-its-segments](a-strayed-log-disowned-its-segments.md) | A node that a second recovery left astray could not read its cold history from before the first |
+| [bug-out-10](bug-out-10.md) | OUT-10: nodes acknowledged into a journal that had lost its name |
+| [bug-out-15](bug-out-15.md) | OUT-15: a node kept its mark in its container, and said nothing |
+| [bug-out-16](bug-out-16.md) | OUT-16: new keys for the bucket were not used, and `doctor` said that the store was well |
+| [bug-out-19](bug-out-19.md) | OUT-19: a throttled bucket counted as damaged |
+| [bug-late-put](bug-late-put.md) | A put that had been given up could undo a later one |
 
 ## Security and the network
 
@@ -244,6 +250,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-frozen-readers](bug-frozen-readers.md) | Frozen readers filled the kernel's memory |
 | [bug-stalled-log-reader](bug-stalled-log-reader.md) | A stalled reader of the log took a node out |
 | [bug-zstd-without-native-code](bug-zstd-without-native-code.md) | One zstd record stopped readers whose temporary folder is noexec |
+| [bug-out-13](bug-out-13.md) | OUT-13: a removed user still logged in, if the users file was mounted by itself |
+| [bug-password-spaces](bug-password-spaces.md) | `add-user` kept a password's trailing spaces in silence |
 
 ## The Java client
 

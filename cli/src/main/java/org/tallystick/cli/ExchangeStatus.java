@@ -53,6 +53,13 @@ final class ExchangeStatus {
         return healthOf(node.group()).lacksANeededLink(node.member(), byMember);
     }
 
+    /** By its own word, or by that of more than f others. */
+    boolean isLate(MemberStatus node) {
+        NodeStatus status = node.status();
+        return (status != null && status.counters().getOrDefault("partitions.far-behind", 0L) > 0)
+                || opinionsOf(node).findItLate();
+    }
+
     PeerOpinions opinionsOf(MemberStatus node) {
         return PeerOpinions.about(
                 node, nodesOf(node.group()), roster.group(node.group()).maxFaulty());

@@ -13,8 +13,15 @@ import org.tallystick.ledger.wire.NodeStatus;
  * @param accusers members that have had a forged or malformed message from it, or seen it propose rival batches
  * @param shunners members that let it lead nothing at present
  * @param hearers members that hear it
+ * @param waiters members at which its votes do not arrive, or that it stays seconds behind
  */
-record PeerOpinions(int maxFaulty, int witnesses, List<String> accusers, List<String> shunners, List<String> hearers) {
+record PeerOpinions(
+        int maxFaulty,
+        int witnesses,
+        List<String> accusers,
+        List<String> shunners,
+        List<String> hearers,
+        List<String> waiters) {
     static PeerOpinions about(MemberStatus node, List<MemberStatus> all, int maxFaulty) {
         int member = node.member();
         List<MemberStatus> others = all.stream()
@@ -32,12 +39,17 @@ record PeerOpinions(int maxFaulty, int witnesses, List<String> accusers, List<St
                 those(
                         others,
                         status ->
-                                member < status.alive().size() && status.alive().get(member)));
+                                member < status.alive().size() && status.alive().get(member)),
+                those(others, counting(NodeStatus.TRAILING + member)));
     }
 
-    /** True if more than f accuse it, or shun it. */
+    /** True if more than f accuse it, shun it, or wait for it. */
     boolean areAgainstIt() {
-        return accusers.size() > maxFaulty || shunners.size() > maxFaulty;
+        return accusers.size() > maxFaulty || shunners.size() > maxFaulty || findItLate();
+    }
+
+    boolean findItLate() {
+        return waiters.size() > maxFaulty;
     }
 
     /** One word for the table. */
@@ -66,6 +78,10 @@ record PeerOpinions(int maxFaulty, int witnesses, List<String> accusers, List<St
                             : ". So few could be lying themselves."));
         } else if (isHeard && shunners.size() > maxFaulty) {
             remarks.add("may lead nothing for a while, because the others find it slow, unfit or stopping.");
+        }
+        if (findItLate()) {
+            remarks.add("is not a member to spare, because its votes reach the others late or not at all."
+                    + " Check its load, and that large packets pass on its links.");
         }
         if (isHeard && !hasAnswered) {
             remarks.add("is heard by its peers, but did not answer here. Check the way to its client port.");

@@ -96,7 +96,10 @@ final class StatusTables {
         if (!exchange.healthOf(node.group()).countsOn(status)) {
             return "NO";
         }
-        return status.hasSteppedDown() ? "SLOWLY" : exchange.lacksANeededLink(node) ? "PARTLY" : "yes";
+        if (status.hasSteppedDown()) {
+            return "SLOWLY";
+        }
+        return exchange.isLate(node) ? "LATE" : exchange.lacksANeededLink(node) ? "PARTLY" : "yes";
     }
 
     void printNodes(List<MemberStatus> nodes) {

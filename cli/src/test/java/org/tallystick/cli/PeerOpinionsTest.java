@@ -45,6 +45,20 @@ class PeerOpinionsTest {
                 .contains("client port");
     }
 
+    /** OUT-12. */
+    @Test
+    void aMemberIsLateIfMoreThanFWaitForItsVotes() {
+        String trailing = "peers.trailing.0";
+        assertThat(about(says(0, 1, trailing), says(0, 2, trailing), says(0, 3, "x"))
+                        .findItLate())
+                .isFalse();
+
+        PeerOpinions three = about(says(0, 1, trailing), says(0, 2, trailing), says(0, 3, trailing));
+        assertThat(three.findItLate()).isTrue();
+        assertThat(three.areAgainstIt()).isTrue();
+        assertThat(three.remarks(true)).singleElement().asString().contains("not a member to spare");
+    }
+
     private static PeerOpinions about(MemberStatus... others) {
         return PeerOpinions.about(new MemberStatus(0, 0, "m0", null), List.of(others), 2);
     }

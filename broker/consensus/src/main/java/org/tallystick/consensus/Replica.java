@@ -54,6 +54,7 @@ import org.tallystick.consensus.health.SendInterval;
 import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.health.Strain;
+import org.tallystick.consensus.health.Turnout;
 import org.tallystick.consensus.health.UsualDelay;
 import org.tallystick.consensus.health.WatchedTime;
 import org.tallystick.consensus.health.Waves;
@@ -218,8 +219,7 @@ public final class Replica {
                 () -> !hasTheDecisions(partitions.governanceHeight()),
                 this::isStalled);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
-
-        peerGauges = new PeerGauges(env, heights, peers);
+        peerGauges = new PeerGauges(env, heights, peers, new Turnout(env, heights, peers, partitions.catalog()));
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog(), diskShares);
@@ -356,6 +356,7 @@ public final class Replica {
         }
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
+        peerGauges.turnout().onMessage(sender, inspected.message());
         if (inspected.isProofOfMalice() && inspected.message() instanceof BadSignature badSignature) {
             badSignatures.onProofOfMalice(badSignature);
         }

@@ -137,6 +137,11 @@ public final class ReplicaGauges {
         return peerGauges.partitionsFarBehind();
     }
 
+    /** True if the member says that it votes, but its votes do not arrive, or it stays seconds behind. */
+    public boolean isTrailing(int member) {
+        return peerGauges.turnout().isTrailing(member);
+    }
+
     /** The partitions of its group in which it holds batches that a recovery gave up. */
     public Set<Integer> partitionsWithLostBatches() {
         return partitions.all().stream()

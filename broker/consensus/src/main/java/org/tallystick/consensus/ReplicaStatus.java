@@ -25,7 +25,7 @@ import org.tallystick.ledger.wire.Standing;
  * @param ledBy by member, how many partitions it leads
  * @param voting by member, whether it is heard and says that it has caught up, remembers its votes, has room and agrees on the time
  * @param hasSteppedDown whether it is shown as catching up only for want of disk speed or CPU
- * @param slowVoters how many of those that vote have stepped down
+ * @param slowVoters how many of those that say that they vote have stepped down, or trail
  * @param hasLinksToSpare whether a quorum of the other voters would all reach each other, whichever member stopped
  * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
@@ -78,7 +78,7 @@ public record ReplicaStatus(
                 voting,
                 peers.hasSteppedDown(gauges.env().self()),
                 (int) IntStream.range(0, led.length)
-                        .filter(member -> voting.get(member) && peers.hasSteppedDown(member))
+                        .filter(member -> voting.get(member) && gauges.isSlow(member))
                         .count(),
                 gauges.areLinkedWithOneToSpare(voting),
                 requests.longestWaitMicros() / 1000);

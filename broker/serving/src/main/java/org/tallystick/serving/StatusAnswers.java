@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.tallystick.consensus.ReplicaGauges;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.wire.NodeStatus;
 
@@ -38,8 +39,8 @@ final class StatusAnswers {
         boolean needsViews = askers.stream().anyMatch(Waiting::withViews);
         shard.host.withReplica(replica -> {
             ReplicaStatus status = replica.status();
-            NodeStatus brief = describe(status, Map.of());
-            NodeStatus full = needsViews ? describe(status, Map.copyOf(replica.views())) : brief;
+            NodeStatus brief = describe(status, replica.gauges(), Map.of());
+            NodeStatus full = needsViews ? describe(status, replica.gauges(), Map.copyOf(replica.views())) : brief;
             shard.thread.execute(() -> answerNext(askers, brief, full));
         });
     }
@@ -57,11 +58,16 @@ final class StatusAnswers {
         }
     }
 
-    private NodeStatus describe(ReplicaStatus replica, Map<Integer, Long> views) {
+    private NodeStatus describe(ReplicaStatus replica, ReplicaGauges gauges, Map<Integer, Long> views) {
         var counters = new TreeMap<>(shard.host.counters());
         shard.servingCounters.addTo(counters);
         if (replica.hasSteppedDown()) {
             counters.put(NodeStatus.STEPPED_DOWN, 1L);
+        }
+        for (int member = 0; member < replica.alive().size(); member++) {
+            if (gauges.isTrailing(member)) {
+                counters.put(NodeStatus.TRAILING + member, 1L);
+            }
         }
         return new NodeStatus(
                 replica.standing(),

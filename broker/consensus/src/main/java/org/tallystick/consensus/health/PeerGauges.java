@@ -10,7 +10,7 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 
 /** How far this replica is behind its peers, and which of them can vote, for operators. */
-public record PeerGauges(Environment env, HeightTable certified, Peers peers) {
+public record PeerGauges(Environment env, HeightTable certified, Peers peers, Turnout turnout) {
     /** A replica that needs longer to reach what its peers had casts no vote that counts there. */
     private static final long FAR_BEHIND_MICROS = 3 * Timings.SILENCE_MICROS;
 
@@ -50,10 +50,15 @@ public record PeerGauges(Environment env, HeightTable certified, Peers peers) {
                 .count();
     }
 
-    /** True if a quorum of these voters, without those that have stepped down, reach each other after any one has stopped. */
+    /** True if the member may vote, but is not one to spare. */
+    public boolean isSlow(int member) {
+        return peers.hasSteppedDown(member) || turnout.isTrailing(member);
+    }
+
+    /** True if a quorum of these voters, without the slow ones, reach each other after any one has stopped. */
     public boolean areLinkedWithOneToSpare(List<Boolean> voting) {
         long voters = IntStream.range(0, voting.size())
-                .filter(member -> voting.get(member) && !peers.hasSteppedDown(member))
+                .filter(member -> voting.get(member) && !isSlow(member))
                 .mapToLong(member -> 1L << member)
                 .sum();
         var dead = new DeadLinks(

@@ -115,12 +115,14 @@ public final class HealthSampler {
             Gauge.builder("peers.shunned", () -> last.conduct.get(peer).isShunned() ? 1 : 0)
                     .tags(Meters.about(peer))
                     .register(meters);
-            FunctionCounter.builder(
-                            "peers.equivocations",
-                            this,
-                            sampler -> sampler.last.conduct.get(peer).equivocations())
-                    .tags(Meters.about(peer))
-                    .register(meters);
+            if (peer != self) {
+                FunctionCounter.builder(
+                                "peers.equivocations",
+                                this,
+                                sampler -> sampler.last.conduct.get(peer).equivocations())
+                        .tags(Meters.about(peer))
+                        .register(meters);
+            }
         }
     }
 
@@ -244,7 +246,8 @@ public final class HealthSampler {
             return Optional.of("Its group has no member to spare: " + status.voters() + " of " + members + " can vote."
                     + (slowVoters == 0
                             ? ""
-                            : " Those that have stepped down for want of disk speed or CPU: " + slowVoters + "."));
+                            : " Those that have stepped down for want of disk speed or CPU, or whose votes come late or not at all: "
+                                    + slowVoters + "."));
         }
         if (!status.hasLinksToSpare()) {
             return Optional.of("Its group has no member to spare, because some members do not reach each other.");

@@ -131,6 +131,7 @@ public final class Metrics {
         level("ready", () -> oneIf(healthSampler.whyNotReady().isEmpty()));
         level("halted", () -> oneIf(healthSampler.whyHalted().isPresent()));
         level("voters", () -> healthSampler.status().voters());
+        level("voters.slow", () -> healthSampler.status().slowVoters());
         level("longest.wait.seconds", () -> healthSampler.status().longestWaitMillis() / 1e3);
         level("quorum", seat::quorum);
         level("partitions", () -> healthSampler.status().partitions());

@@ -44,6 +44,9 @@ public record NodeStatus(
     /** The counter that a node adds while it says that it is catching up only for want of disk speed or CPU. It still votes. */
     public static final String STEPPED_DOWN = "stepped-down";
 
+    /** With a member's number, the counter that a node adds while that one's votes do not arrive, or it stays seconds behind. */
+    public static final String TRAILING = "peers.trailing.";
+
     private static final int MAX_COUNTERS = 1024;
 
     public boolean hasSteppedDown() {

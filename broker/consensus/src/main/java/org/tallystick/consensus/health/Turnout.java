@@ -1,0 +1,141 @@
+package org.tallystick.consensus.health;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+
+/**
+ * Finds the peers that say that they vote, and yet <em>trail</em>: their votes do not arrive while those of more than f others do, or they
+ * lack batches that it has had for seconds. Heartbeats are small, and pass where batches do not. It is for operators, who must not stop
+ * another member then. No rule of the protocol goes by it.
+ */
+public final class Turnout {
+    private static final long LOOK_MICROS = 1_000_000;
+
+    /** A peer trails after so many looks in a row have found it wanting. */
+    private static final int LOOKS = 3;
+
+    private static final class OfMember {
+        /** What it has announced, by partition. It may be ahead, even in partitions that are not known here yet. */
+        final Long2LongHashMap heights = new Long2LongHashMap(0);
+
+        /** This replica's heights at an earlier look, of which the peer has reached the first so many. */
+        List<Height> target = List.of();
+
+        int reached;
+        int looksAtThisTarget;
+        int looksAtTheLastTarget;
+        boolean hasVoted;
+        int looksWithoutAVote;
+    }
+
+    private final Environment env;
+    private final HeightTable certified;
+    private final Peers peers;
+    private final Catalog catalog;
+    private final List<OfMember> records;
+    private long nextLookAt = Long.MIN_VALUE;
+    private List<Height> ownHeights = List.of();
+
+    /** False in an idle group, where a look then costs nothing for each partition. */
+    private boolean mayHaveMoved;
+
+    public Turnout(Environment env, HeightTable certified, Peers peers, Catalog catalog) {
+        this.env = env;
+        this.certified = certified;
+        this.peers = peers;
+        this.catalog = catalog;
+        records = Stream.generate(OfMember::new).limit(env.seat().size()).toList();
+    }
+
+    public void onMessage(int sender, PeerMessage message) {
+        if (message instanceof Heartbeat heartbeat) {
+            onHeartbeat(sender, heartbeat);
+            return;
+        }
+        mayHaveMoved = true;
+        OfMember record = records.get(sender);
+        if (message instanceof Envelope envelope && !record.hasVoted) {
+            record.hasVoted = envelope.statements().stream().anyMatch(Statement.Vote.class::isInstance);
+        }
+    }
+
+    private void onHeartbeat(int member, Heartbeat heartbeat) {
+        Long2LongHashMap heights = records.get(member).heights;
+        if (heartbeat.survey() != null) {
+            // A survey lists all that it has.
+            heights.clear();
+        }
+        for (Height height : heartbeat.heights()) {
+            if (height.height() > 0
+                    && (heights.size() <= Catalog.MAX_HOSTED_PER_GROUP || heights.containsKey(height.partition()))) {
+                heights.put(height.partition(), height.height());
+            }
+        }
+        mayHaveMoved |= !heartbeat.heights().isEmpty();
+        if (env.now() >= nextLookAt) {
+            nextLookAt = env.now() + LOOK_MICROS;
+            look();
+        }
+    }
+
+    public boolean isTrailing(int member) {
+        OfMember peer = records.get(member);
+        return Math.max(peer.looksWithoutAVote, Math.max(peer.looksAtThisTarget, peer.looksAtTheLastTarget)) >= LOOKS;
+    }
+
+    private void look() {
+        if (mayHaveMoved) {
+            mayHaveMoved = false;
+            ownHeights = certified.all();
+        }
+        // So an honest member has had something to vote on.
+        boolean haveOthersVoted =
+                records.stream().filter(record -> record.hasVoted).count()
+                        > env.seat().maxFaulty();
+        for (Peer peer : peers.others()) {
+            OfMember record = records.get(peer.member);
+            // One that owns up to being unfit is not counted anyway, and has caught up by the time that it takes that
+            // back.
+            boolean saysThatItVotes = peers.isVoting(peer.member) && peer.hasRoom;
+            boolean isMissed = saysThatItVotes && haveOthersVoted && !record.hasVoted;
+            record.looksWithoutAVote = isMissed ? record.looksWithoutAVote + 1 : 0;
+            if (!saysThatItVotes) {
+                aim(record, List.of(), 0);
+            } else if (hasReachedItsTarget(record)) {
+                aim(record, ownHeights, record.looksAtThisTarget);
+            } else {
+                record.looksAtThisTarget++;
+            }
+        }
+        records.forEach(record -> record.hasVoted = false);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static void aim(OfMember peer, List<Height> target, int looksAtTheLast) {
+        // An idle replica's list stays the same object, and is not gone through again.
+        if (peer.target != target) {
+            peer.target = target;
+            peer.reached = 0;
+        }
+        peer.looksAtTheLastTarget = looksAtTheLast;
+        peer.looksAtThisTarget = 0;
+    }
+
+    private boolean hasReachedItsTarget(OfMember peer) {
+        for (; peer.reached < peer.target.size(); peer.reached++) {
+            Height own = peer.target.get(peer.reached);
+            if (peer.heights.get(own.partition()) < own.height() && !catalog.isLost(own.partition())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
