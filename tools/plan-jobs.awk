@@ -12,8 +12,9 @@ BEGIN {
     name = module = $1
     sub("/src/test/java/.*", "", module)
     if (sub(/\.java$/, "", name)) sub(".*/", "", name)
-    if (split($1, parts, ":") == 2) name = name "#" parts[1]
-    seconds = (name in recorded) ? recorded[name] : NR <= quick ? 20 : 150
+    is_one_test = split($1, parts, ":") == 2
+    if (is_one_test) name = name "#" parts[1]
+    seconds = (name in recorded) ? recorded[name] : NR <= quick ? 20 : is_one_test ? 60 : 150
 
     if (NR > quick || module == "testing/acceptance" || (width > 1 && (!(name in recorded) || seconds >= share_seconds))) {
         print seconds, $0

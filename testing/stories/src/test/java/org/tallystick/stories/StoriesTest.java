@@ -2,15 +2,11 @@ package org.tallystick.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
@@ -35,17 +31,6 @@ class StoriesTest {
     @Test
     void cut() {
         meetsItsTargets("cut");
-    }
-
-    @Test
-    @KnownBug("NEW-PROGRESS-9")
-    void spamWithEverySeed() {
-        assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
-    }
-
-    @Test
-    void cutWithEverySeed() {
-        assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
 
     @Test
@@ -94,32 +79,6 @@ class StoriesTest {
         meets("one-writer", reading -> !reading.text().contains("of the job"));
     }
 
-    /** The p99 of these stories differs much from seed to seed. */
-    private static Stream<Story> otherSeedsOf(String name) {
-        return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
-    }
-
-    /** In turn, the seeds would take longer than any other job of the full check. */
-    private static Optional<String> aMissedP99In(Stream<Story> stories) {
-        return stories.parallel()
-                .map(StoriesTest::missedP99)
-                .flatMap(Optional::stream)
-                .findAny();
-    }
-
-    private static Optional<String> missedP99(Story story) {
-        try {
-            meets(story, StoriesTest::isP99);
-            return Optional.empty();
-        } catch (AssertionError miss) {
-            return Optional.of(miss.toString());
-        }
-    }
-
-    private static boolean isP99(Target.Reading reading) {
-        return reading.text().startsWith("worst p99");
-    }
-
     private static void meetsItsTargets(String name) {
         meets(name, _ -> true);
     }
@@ -128,7 +87,7 @@ class StoriesTest {
         meets(Stories.named(name).orElseThrow(), isHeld);
     }
 
-    private static void meets(Story story, Predicate<Target.Reading> isHeld) {
+    static void meets(Story story, Predicate<Target.Reading> isHeld) {
         Playback playback = story.play();
 
         assertThat(story.judge(playback))

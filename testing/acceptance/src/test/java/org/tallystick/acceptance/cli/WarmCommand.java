@@ -16,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.node.local.InheritedCache;
 
 /**
  * One {@code tally} command in a JVM that may have run others before, which spares most of its cost. That JVM is a real process with
@@ -32,6 +33,7 @@ final class WarmCommand extends Process {
     private static final Set<String> USUAL_VARIABLES =
             Set.of("TALLY_PROFILE", "TALLY_PASSPHRASE_FILE", "TALLY_JAVA_OPTS", "TALLY_NO_BUILD");
 
+    private static final String CACHE_OPTION = "-XX:AOTCache=";
     private static final int MAX_IDLE_JVMS = 2;
     private static final SequencedMap<Surroundings, Process> IDLE_JVMS = new LinkedHashMap<>();
 
@@ -84,9 +86,11 @@ final class WarmCommand extends Process {
                 // The JVM's own warnings must not pass for the loop's answers.
                 "-Xlog:disable",
                 "-XX:+DisplayVMOutputToStderr"));
+        List<String> cache = InheritedCache.optionsFor(System.getProperty("java.class.path"));
+        command.addAll(cache);
         String options = surroundings.environment().getOrDefault("TALLY_JAVA_OPTS", "");
         command.addAll(options.isBlank() ? List.of() : List.of(options.strip().split(" +")));
-        Collections.addAll(command, "-cp", classPath(), CommandLoop.class.getName());
+        Collections.addAll(command, "-cp", classPath(cache), CommandLoop.class.getName());
         Process jvm = TallyProcess.builder(surroundings.folder(), surroundings.environment(), command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
@@ -96,12 +100,18 @@ final class WarmCommand extends Process {
         return jvm;
     }
 
-    /** What the command line ships with, and {@link CommandLoop}. */
-    private static String classPath() throws IOException {
+    /** What the command line ships with, and {@link CommandLoop}. A start cache holds only for the list of those jars beside it. */
+    private static String classPath(List<String> cacheOptions) throws IOException {
+        String loop = ":" + TallyProcess.ROOT.resolve("testing/acceptance/target/test-classes");
+        for (String option : cacheOptions) {
+            if (option.startsWith(CACHE_OPTION)) {
+                Path list = Path.of(option.substring(CACHE_OPTION.length())).resolveSibling("classpath");
+                return Files.readString(list).strip() + loop;
+            }
+        }
         Path built = TallyProcess.ROOT.resolve("cli/target");
         try (var jars = Files.newDirectoryStream(built, "tallystick-cli-*.jar")) {
-            return jars.iterator().next() + ":" + Files.readString(built.resolve("runtime.classpath")) + ":"
-                    + TallyProcess.ROOT.resolve("testing/acceptance/target/test-classes");
+            return jars.iterator().next() + ":" + Files.readString(built.resolve("runtime.classpath")) + loop;
         }
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Idempotent kafkajs producers behind a proxy that cuts and delays. Each script compares what its app was told with the log. */
 @SuppressWarnings("NullAway.Init")
 @Tag("slow")
+@Tag("split")
 class KafkajsThroughFaultsTest {
     private static final String EXACTLY_ONCE = ": lost 0, doubled 0,";
     private static final String FLAWLESS = EXACTLY_ONCE + " failed sends {}";

@@ -3,6 +3,7 @@ package org.tallystick.acceptance.scripts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import javax.tools.ToolProvider;
@@ -76,6 +77,67 @@ class CheckScriptTest {
         addTest("testing/acceptance", "@Tag(\"split\")", "SplitTest", body);
 
         assertThat(check("--full testing/acceptance").succeeded().out()).contains("2 passed, 0 failed");
+    }
+
+    @Test
+    void withASecondQueueEveryJobStillRunsOnceAndOnlyThoseWithNodesWaitForTheStartCache() throws IOException {
+        String waits = "@Test void holds() { assert new java.io.File(\"../../cached\").exists(); }";
+        String leavesASign =
+                "@Test void holds() throws Exception { assert new java.io.File(\"ran\").createNewFile(); }";
+        addTest("testing/acceptance", "", "WithNodesTest", waits);
+        addTest("testing/simulator", "", "SimulatedTest", leavesASign + " @Test void wrong() { assert false; }");
+        addTest("core/two", "", "UnitTest", leavesASign);
+        checkout.write("cli/target/runtime.classpath", "none");
+        checkout.write("cli/target/tallystick-cli-1.jar", "");
+        checkout.writeScript("tools/setup/start-cache.sh", "name_cache() { :; }; use_cache() { :; }");
+        checkout.writeScript(
+                "tally", "until [ -e testing/simulator/ran -a -e core/two/ran ]; do sleep 1; done; touch cached");
+
+        checkout.run("PATH=$PWD/bin:$PATH CHECK_JOBS=2 CHECK_SIMULATED_JOBS=1 ./check --full")
+                .failedSaying("FAILED  SimulatedTest:wrong()", "4 passed, 1 failed");
+    }
+
+    @Test
+    void theLogsOfAFailedTestsNodesAreShownAndOutliveTheNextRun() throws IOException {
+        addTest("testing/acceptance", "", "NodeTest", """
+                @Test void fails(@org.junit.jupiter.api.io.TempDir java.nio.file.Path folder) throws Exception {
+                    java.nio.file.Files.writeString(folder.resolve("node.log"), "its last words");
+                    assert false;
+                }""");
+
+        assertThat(check("--full").out()).contains("its last words", "are kept in .failed-checks/");
+        check("").succeeded();
+
+        assertThat(checkout.run("cat .failed-checks/*/*NodeTest/logs/*/node.log")
+                        .out())
+                .isEqualTo("its last words");
+    }
+
+    @Test
+    void theModelIsPassedOverOnlyWithTheInputsOfItsLastPassAndTheCheckSaysSo() throws IOException {
+        Files.delete(folder.resolve("testing/model/check"));
+        ScratchCheckout.with(folder, "testing/model/check");
+        checkout.write("testing/model/searches", "only 1 1 0 100 -O0 - reaches:\n");
+        checkout.write("testing/model/search.pml", "");
+        checkout.writeScript("bin/spin", "echo Spin Version 6");
+        checkout.writeScript("bin/gcc", "[ $1 = -dumpfullversion ] || cp \"$(dirname \"$0\")/pan\" pan");
+        checkout.writeScript("bin/pan", "echo '1 states, stored'; echo 'errors: 0'");
+        check("--full").succeeded();
+        checkout.writeScript("bin/pan", "echo 'errors: 1'");
+
+        assertThat(check("--full").succeeded().out()).contains("The model's searches did not run");
+        for (String change : List.of(
+                "echo >>testing/model/search.pml",
+                "echo >>testing/model/searches",
+                "echo >>testing/model/check",
+                "echo 'echo .1' >>bin/spin")) {
+            checkout.run(("rm -rf copy; mkdir copy; cp -R bin testing copy; cd copy; %s; "
+                                    + "PATH=$PWD/bin:$PATH testing/model/check --if-changed")
+                            .formatted(change))
+                    .failedSaying("The model check failed: only");
+        }
+        checkout.run("PATH=$PWD/bin:$PATH testing/model/check").failedSaying("The model check failed: only");
+        check("--full").failedSaying("The model check failed: only");
     }
 
     @Test

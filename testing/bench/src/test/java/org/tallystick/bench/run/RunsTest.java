@@ -25,6 +25,7 @@ import org.tallystick.node.stages.Stage;
 /** Whole runs on seven real node processes. They judge what happened, never how fast. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 @Tag("slow")
+@Tag("split")
 class RunsTest {
     private static final String WORKLOADS = "src/test/resources/workloads/";
 
@@ -33,8 +34,18 @@ class RunsTest {
     Path out;
 
     @ParameterizedTest
-    @ValueSource(strings = {"pause", "liars", "lying-leaders", "dragging-leader", "blackout"})
+    @ValueSource(strings = {"pause", "blackout"})
     void everyFaultFiresAndEveryMessageArrives(String name) throws IOException {
+        assertThatAllFireAndArrive(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"liars", "lying-leaders", "dragging-leader"})
+    void everyLieFiresAndEveryMessageArrives(String name) throws IOException {
+        assertThatAllFireAndArrive(name);
+    }
+
+    private void assertThatAllFireAndArrive(String name) throws IOException {
         int exitCode =
                 BenchCommand.execute(WORKLOADS + name + ".yaml", "--out", out.toString(), "--load-processes", "2");
 
