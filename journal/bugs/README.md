@@ -326,6 +326,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-704](bug-ops-704.md) | OPS-704: a conduct was called ok when nobody had answered |
 | [the-second-verifier-rejected-true-files](the-second-verifier-rejected-true-files.md) | The second verifier called most true exports and anchored receipts invalid |
 | [five-wrong-answers-of-the-console](five-wrong-answers-of-the-console.md) | The console hid a halt, blamed its own node, forgot its topics and called a missing partition closed |
+| [bug-stress-303](bug-stress-303.md) | STRESS-303: an app with the old library was told to check its network |
 | [bug-kc-10](bug-kc-10.md) | KC-10: subscribers get a message that has no valid receipt (open) |
 | [bug-kc-21](bug-kc-21.md) | KC-21: a restarted app waited while its older process never paused |
 | [bug-client-602](bug-client-602.md) | CLIENT-602: a reader of a deaf member could wait just over a second |

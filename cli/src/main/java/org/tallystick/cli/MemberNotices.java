@@ -45,6 +45,11 @@ final class MemberNotices implements MemberListener {
         }
     }
 
+    @Override
+    public void onOtherRelease(String advice) {
+        System.err.println(advice);
+    }
+
     /** It is saved at once, as it must outlive the members' willingness to show it. */
     @Override
     public void onEvidence(ProvenOffence found) {

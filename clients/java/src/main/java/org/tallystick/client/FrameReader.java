@@ -139,7 +139,7 @@ final class FrameReader implements ConnectionHandler {
             return engine -> messages.forEach(engine::onMessage);
         } catch (MalformedException | InvalidProofException e) {
             if (e instanceof MalformedException problem && connection.excuses(problem)) {
-                return engine -> engine.onClosed(
+                return engine -> engine.onOtherRelease(
                         "it runs a later release, and this app may need the later library: " + e.getMessage());
             }
             return engine -> engine.onMalformed(String.valueOf(e.getMessage()));
@@ -202,7 +202,9 @@ final class FrameReader implements ConnectionHandler {
         String reason = String.valueOf(cause.getMessage()).replaceAll("\\p{C}", "?");
         join(connection, 0).input = cause.getCause() instanceof ConnectException
                 ? engine -> engine.onRefused(reason)
-                : engine -> engine.onClosed(reason);
+                : cause.reason() == TransportException.Reason.WRONG_VERSION
+                        ? engine -> engine.onOtherRelease(reason)
+                        : engine -> engine.onClosed(reason);
         onFramesRead(connection);
     }
 }

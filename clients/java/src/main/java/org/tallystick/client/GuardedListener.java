@@ -30,6 +30,11 @@ record GuardedListener(MemberListener listener) implements MemberListener {
     }
 
     @Override
+    public void onOtherRelease(String advice) {
+        guard(() -> listener.onOtherRelease(advice), () -> "The listener's onOtherRelease failed.");
+    }
+
+    @Override
     public void onEvidence(ProvenOffence found) {
         guard(() -> listener.onEvidence(found), () -> "The listener's onEvidence failed.");
     }

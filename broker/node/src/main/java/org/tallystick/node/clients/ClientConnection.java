@@ -87,6 +87,9 @@ final class ClientConnection implements ConnectionHandler {
             requests.accept(request);
         } else if (!isToldTheLevel) {
             isToldTheLevel = true;
+            String why = "its library reads format levels up to " + connection.level()
+                    + ", and the exchange is at level " + port.level() + ". Upgrade it.";
+            port.dropped.record("Refused app " + app.name(), new TransportException(Reason.WRONG_VERSION, why));
             connection.send(ToClient.Deliver.statingOnly(port.level()));
         }
     }

@@ -15,6 +15,11 @@ public interface MemberListener {
      */
     default void onUsing(int group, int member, Standing standing) {}
 
+    /** More members than may lie have refused this library's release, so nothing will work until it or they are upgraded. */
+    default void onOtherRelease(String advice) {
+        System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, advice);
+    }
+
     /**
      * Members have signed two histories of a partition, which takes more liars than the exchange tolerates. The client passes
      * the evidence to every member. Save {@link ProvenOffence#toFile} too: it needs none of them.

@@ -8,12 +8,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.checker.HistoryVerdict;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.MemberListener;
 import org.tallystick.faults.NextReleaseBuild;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.LaunchOptions;
@@ -152,6 +157,25 @@ class RollingUpgradeTest {
                 .type("late\n")
                 .finish()
                 .failedSaying("later library");
+
+        var warnings = new CopyOnWriteArrayList<String>();
+        var listener = new MemberListener() {
+            @Override
+            public void onLeft(MemberChange change) {}
+
+            @Override
+            public void onOtherRelease(String advice) {
+                warnings.add(advice);
+            }
+        };
+        var options =
+                ClientOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(15)).withListener(listener);
+        try (var client = TallyClient.connect(local.folder().profileFile(), options)) {
+            assertThat(Wait.onFailure(client.topic(TOPIC)))
+                    .hasMessageContainingAll("does not fit the exchange's release", "format level 5")
+                    .hasMessageNotContaining("client ports");
+        }
+        assertThat(warnings).singleElement().asString().contains("format level 5");
     }
 
     private String asMember(int member) {

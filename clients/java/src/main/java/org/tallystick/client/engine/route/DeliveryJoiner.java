@@ -91,6 +91,11 @@ final class DeliveryJoiner implements Network.Receiver {
     }
 
     @Override
+    public void onOtherRelease(String reason) {
+        link.onOtherRelease(reason);
+    }
+
+    @Override
     public void onRefused(String reason) {
         link.onRefused(reason);
     }

@@ -461,6 +461,9 @@ public final class Link implements Network.Receiver {
                 route.onMessage(this, message);
             } else {
                 answeredAtMicros = scheduler.now();
+                if (!(message instanceof ToClient.Status)) {
+                    route.otherReleases.remove(member);
+                }
                 roundTripMicros = Math.min(roundTripMicros, answeredAtMicros - question.sentAtMicros);
                 askMore();
                 question.answer.accept(message);
@@ -484,6 +487,12 @@ public final class Link implements Network.Receiver {
     @Override
     public void onClosed(String reason) {
         fail(Reason.DOWN, reason);
+    }
+
+    @Override
+    public void onOtherRelease(String reason) {
+        route.onOtherRelease(member, reason);
+        onClosed(reason);
     }
 
     @Override

@@ -38,6 +38,11 @@ public interface Network {
         /** The connection could not be made, or is gone. */
         void onClosed(String reason);
 
+        /** The connection is of no use, because the node's release and this one share no format level. */
+        default void onOtherRelease(String reason) {
+            onClosed(reason);
+        }
+
         /** Nothing listens at the node's address, so the attempt has cost it nothing. */
         default void onRefused(String reason) {
             onClosed(reason);

@@ -59,6 +59,7 @@ public final class Route {
     public final KnownRecovery knownRecovery;
 
     final MemberRanking ranking;
+    final OtherReleases otherReleases;
     final Scheduler scheduler;
 
     private final Routes routes;
@@ -83,6 +84,7 @@ public final class Route {
         this.group = group;
         this.knownRecovery = new KnownRecovery(trusted, group);
         this.ranking = ranking;
+        this.otherReleases = new OtherReleases(members.maxFaulty());
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);
         this.rosterCheck = new RosterCheck(scheduler, this);
@@ -243,6 +245,10 @@ public final class Route {
 
     /** What to do when too few members have answered. It names those to which there is no connection. */
     public String adviceWithoutAQuorum() {
+        String upgrade = otherReleases.advice();
+        if (upgrade != null) {
+            return upgrade;
+        }
         List<String> unreached = members.all().stream()
                 .filter(member -> {
                     Link link = links[member];
@@ -256,6 +262,13 @@ public final class Route {
                         : " This takes " + members.quorum() + " of the members, and this app cannot reach "
                                 + String.join(", ", unreached)
                                 + ". If those are up, see that it may connect to their client ports.");
+    }
+
+    void onOtherRelease(int member, String reason) {
+        if (otherReleases.add(member, trusted.memberName(member), reason)) {
+            String advice = adviceWithoutAQuorum();
+            scheduler.later(() -> routes.listener.onOtherRelease(advice));
+        }
     }
 
     /** Connects if need be. A side link closes by itself when it is left unused. */
