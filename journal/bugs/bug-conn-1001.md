@@ -35,3 +35,6 @@ That holds [only for a group whose stored offset is lost](bug-lib-1501.md). If a
 
 **What no gateway can know.** Clients fetch ahead of their apps. A member that was served the offsets 5 to 16 and commits 10 sends the same bytes, whether its app has processed five of them or has kept the 10 from the lost log.
 `#norFromAMemberWhoseAppHasHadOnlyOneOfThem` is marked as expected to fail. The rule also does not help a group whose commits were lost with the records, as they mostly are in an exchange with one group of nodes. Its old offset looks like a seek on purpose.
+
+**The fix.** All of that was guessing which log a bare offset is of. [Kafka's offsets now say so themselves](../offsets-that-jump.md), and a commit is stored under the recovery that its offset names. `BareOffsets` and the refusals are deleted.
+The marked test passes, and so does `OffsetsAfterALossTest#aCommitOfALostOffsetGoesOnWhereTheLossBeginsThoughOthersHaveReadPastIt`, in which the group's commits are lost too.

@@ -29,6 +29,10 @@ On real processes, librdkafka 2.3 went back from offset 10 to 5, with `assign` a
 A member of such a client is also refused a commit beyond what the recovery has kept, even if its stored offset is sound. That costs its group one rebalance after a recovery that lost nothing.
 Where a group has no offset, a note says in which recovery it began. A member's first commit is stored with that, so its next is refused (`#soIsOneWhoseGroupHadNoOffset`).
 
-**Still open** is a consumer that checks no epoch, and that assigns itself partitions or never commits (`#norDoesOneThatKnowsNoEpochs`).
-No gateway can mend that. Take a consumer that had read up to 10 on the lost branch, and one whose app seeks to 10 in the new log. Each opens a connection and sends the same bytes.
+**What stayed open** was a consumer that checks no epoch, and that assigns itself partitions or never commits (`#norDoesOneThatKnowsNoEpochs`).
+We argued that no gateway can mend that. Take a consumer that had read up to 10 on the lost branch, and one whose app seeks to 10 in the new log. Each opens a connection and sends the same bytes.
 An answer that stops or rewinds the first does so to the second too, for as long as that offset is kept, and the gateway cannot know how far the lost branch went.
+
+**The fix.** That argument took for granted that Kafka's offsets are the log's. The gateway chooses what it tells its clients, and [now never gives an offset out twice](../offsets-that-jump.md). The two consumers then no longer send the same bytes.
+The leader epochs, the refused commits and the notes above are all deleted. `OffsetsAcrossGroupsTest#norDoesOneThatKnowsNoEpochs` demands the records, and `OffsetsAfterALossTest` has the other cases.
+The answer about an epoch's end, which was 2^63 − 1 so that it needed no quorum, is now the log's end.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.Start;
@@ -117,7 +118,7 @@ public final class GroupPositions {
     }
 
     @Nullable
-    Bookmark in(TopicPartition partition) {
+    public Bookmark in(TopicPartition partition) {
         return bookmarks.byPartition().get(partition);
     }
 
@@ -146,8 +147,7 @@ public final class GroupPositions {
         boolean isCommitted =
                 Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
         CommitFacts stored = isCommitted ? CommitFacts.in(row.formerKeysOf(partition)) : CommitFacts.NONE;
-        return new CommitFacts(
-                stored.recovery(), firstPartitionCountOf(partition.topic()), stored.isItsConsumersWord());
+        return new CommitFacts(stored.recovery(), firstPartitionCountOf(partition.topic()), stored.isMarked());
     }
 
     /** The table's note may make way, so each commit takes the count along. */
@@ -345,7 +345,7 @@ public final class GroupPositions {
     OptionalLong uncommittedStartIn(TopicPartition partition) {
         long noted = numberOf(TableNote.ofRunFrom(group, partition));
         return noted > 0 || numberOf(TableNote.ofStartsAtARecord(group, partition.topic())) > 0
-                ? OptionalLong.of(Math.max(0, noted - 1))
+                ? OptionalLong.of(KafkaOffsets.inTheLog(Math.max(0, noted - 1)))
                 : OptionalLong.empty();
     }
 

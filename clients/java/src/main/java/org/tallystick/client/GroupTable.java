@@ -31,7 +31,7 @@ import org.tallystick.ledger.roster.Names;
 public final class GroupTable {
     public static final int COUNT = 8;
 
-    static final GroupTable EMPTY = new GroupTable(Map.of());
+    public static final GroupTable EMPTY = new GroupTable(Map.of());
 
     /** What is stored of a table is packed, and then always fits a message. */
     static final int MAX_BYTES = Limits.MIB;

@@ -55,11 +55,6 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.FIRST_START, group, topic, "");
     }
 
-    /** Its number is one more than that of the last recovery which those nodes had had by then. */
-    public static TableNote ofFirstStartAt(String group, String topic, int groupOfNodes) {
-        return new TableNote(Kind.FIRST_START, group, topic, "@" + groupOfNodes);
-    }
-
     /** The group's members begin at a record of the topic where they have no offset, and not at the end. */
     public static TableNote ofStartsAtARecord(String group, String topic) {
         return new TableNote(Kind.FIRST_START, group, topic, "#");
@@ -75,12 +70,7 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.RUN, group, topic, "");
     }
 
-    /** Like {@link #ofFirstStartAt}, for the group's present run. */
-    public static TableNote ofRunAt(String group, String topic, int groupOfNodes) {
-        return new TableNote(Kind.RUN, group, topic, "@" + groupOfNodes);
-    }
-
-    /** Its number is one more than the end that the group has looked up as it began. */
+    /** Its number is one more than the end that the group has looked up as it began, as one of Kafka's offsets. */
     public static TableNote ofRunFrom(String group, TopicPartition partition) {
         return new TableNote(Kind.RUN, group, partition.topic(), "#" + partition.partition());
     }

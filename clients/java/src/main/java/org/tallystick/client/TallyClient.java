@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.audit.Auditor;
@@ -254,6 +255,10 @@ public final class TallyClient implements AutoCloseable {
      */
     public CompletableFuture<Long> keptUpTo(TopicPartition partition, long offset, long recovery) {
         return call(() -> driver.engine.queries().keptUpTo(partition, offset, recovery));
+    }
+
+    <T> CompletableFuture<T> ask(Function<LogQueries, CompletableFuture<T>> question) {
+        return call(() -> question.apply(driver.engine.queries()));
     }
 
     CompletableFuture<LogQueries.LastWrite> lastWriteOf(TopicPartition partition, PublisherId publisher) {

@@ -41,7 +41,6 @@ import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
-import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.ClientName;
 import org.tallystick.gateway.groups.FirstReads;
@@ -174,11 +173,10 @@ final class RequestRouter implements RequestHandler {
                         reading,
                         fetch.data(),
                         () -> fetchHandler
-                                .answer(fetch, software)
-                                .thenApply(shared.coordinator::noteServed)
+                                .answer(fetch)
                                 .thenCompose(
                                         answer -> shared.produce.secretReaders().note(answer, clientId)));
-            case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
+            case OffsetsForLeaderEpochRequest epochs -> offsetsHandler.answer(epochs);
             case ListOffsetsRequest offsets ->
                 offsetsHandler
                         .answer(offsets, software)

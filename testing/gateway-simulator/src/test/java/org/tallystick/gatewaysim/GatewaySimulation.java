@@ -91,10 +91,7 @@ public final class GatewaySimulation {
                 .subList(0, dice.nextInt(exchange.context().founders().maxFaulty() + 1));
         liars.forEach(liar -> exchange.conspiracy().recruit(liar, dice.someOf(LIES, 0.15), 0.4));
         exchange.conspiracy().setLying(false);
-        exchange.startAll();
-        exchange.createTopic(TOPIC, PARTITIONS, 0, topic::complete);
-        exchange.runUntil(topic::isDone);
-        addresses.forEach(this::startGateway);
+        startWithTheTopic();
 
         IntStream.range(0, dice.nextInt(2, 4)).forEach(_ -> audit.consumers.add(new SimulatedConsumer(this, audit)));
 
@@ -118,6 +115,13 @@ public final class GatewaySimulation {
                 () -> audit.hasCommitted(ends) ? Optional.empty() : Optional.of("the group is stuck"));
     }
 
+    void startWithTheTopic() {
+        exchange.startAll();
+        exchange.createTopic(TOPIC, PARTITIONS, 0, topic::complete);
+        exchange.runUntil(topic::isDone);
+        addresses.forEach(this::startGateway);
+    }
+
     /** A producer's first batch takes another path than the rest, so most live briefly. */
     private void addProducer() {
         var producer = new SimulatedProducer(this, "producer-" + producers.size(), dice.nextInt(PARTITIONS));
@@ -133,9 +137,17 @@ public final class GatewaySimulation {
         if (dice.chance(0.3) && !audit.consumers.isEmpty()) {
             world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch);
         }
-        Address address = dice.oneOf(addresses);
+        strike(dice.oneOf(addresses), 6);
+    }
+
+    /** It leaves the nodes alone. */
+    void strikeAGateway() {
+        strike(dice.oneOf(addresses), 5);
+    }
+
+    private void strike(Address address, int kinds) {
         SimulatedGateway gateway = Objects.requireNonNull(gatewayAt(address));
-        switch (dice.nextInt(6)) {
+        switch (dice.nextInt(kinds)) {
             case 0 -> forAWhile(gateway, "dead", gateway::kill, () -> startGateway(address));
             case 1 -> forAWhile(gateway, "frozen", () -> gateway.isFrozen = true, () -> gateway.isFrozen = false);
             case 2 -> forAWhile(gateway, "cut off", gateway::cutOff, () -> gateway.isCutOff = false);
@@ -168,6 +180,17 @@ public final class GatewaySimulation {
         SimulatedGateway last = gatewayAt(address);
         if (last == null || !last.isAlive) {
             gateways.put(address, new SimulatedGateway(this, address));
+        }
+    }
+
+    /** As their service manager would. A gateway stops once a recovery has lost its claim. */
+    void restartGatewaysThatHaveStopped() {
+        for (Address address : addresses) {
+            SimulatedGateway gateway = Objects.requireNonNull(gatewayAt(address));
+            if (gateway.isAlive && gateway.apps.stopped().isDone()) {
+                gateway.kill();
+                startGateway(address);
+            }
         }
     }
 

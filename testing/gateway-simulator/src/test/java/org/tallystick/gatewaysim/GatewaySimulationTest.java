@@ -39,6 +39,12 @@ class GatewaySimulationTest {
         run(ReaderSimulation.Shared.class, seed);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noOffsetShowsTwoRecordsAndNoConsumerSkipsOneThroughRecoveriesWithLosses(long seed) throws Throwable {
+        run(LossSimulation.class, seed);
+    }
+
     @Test
     void aSeedReplaysExactly() throws Throwable {
         assertThat(run(ReaderSimulation.Shared.class, 0)).isEqualTo(run(ReaderSimulation.Shared.class, 0));

@@ -184,12 +184,16 @@ final class SimulatedConsumer {
                 _ -> renewedAtMicros = sentAtMicros);
     }
 
-    private void resume(int partition, Map<Integer, Long> assignment) {
-        var request = new OffsetFetchRequestData()
-                .setGroupId(GROUP)
+    static OffsetFetchRequestData offsetFetchOf(String group, int partition) {
+        return new OffsetFetchRequestData()
+                .setGroupId(group)
                 .setTopics(List.of(new OffsetFetchRequestTopic()
                         .setName(GatewaySimulation.TOPIC)
                         .setPartitionIndexes(List.of(partition))));
+    }
+
+    private void resume(int partition, Map<Integer, Long> assignment) {
+        var request = offsetFetchOf(GROUP, partition);
         LongConsumer check = audit.beforeResuming(partition);
         ask(request, 5, OffsetFetchResponseData::errorCode, answer -> {
             long offset = Math.max(
@@ -199,16 +203,18 @@ final class SimulatedConsumer {
         });
     }
 
-    private void commit(int partition, long offset) {
+    static OffsetCommitRequestData commitOf(String group, int partition, long offset) {
         var part =
                 new OffsetCommitRequestPartition().setPartitionIndex(partition).setCommittedOffset(offset);
-        var request = new OffsetCommitRequestData()
-                .setGroupId(GROUP)
-                .setMemberId(id)
-                .setGenerationIdOrMemberEpoch(generation)
+        return new OffsetCommitRequestData()
+                .setGroupId(group)
                 .setTopics(List.of(new OffsetCommitRequestTopic()
                         .setName(GatewaySimulation.TOPIC)
                         .setPartitions(List.of(part))));
+    }
+
+    private void commit(int partition, long offset) {
+        var request = commitOf(GROUP, partition, offset).setMemberId(id).setGenerationIdOrMemberEpoch(generation);
         Runnable onConfirmed = audit.beforeCommitting(partition, offset);
         this.<OffsetCommitResponseData>ask(
                 request,

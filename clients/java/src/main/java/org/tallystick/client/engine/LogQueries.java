@@ -101,10 +101,17 @@ public final class LogQueries {
                 .handle((found, error) -> error == null ? found.map(last::at).orElse(trimmed.get()) : checkpoint);
     }
 
-    /** @param heads also knows what the last recovery kept */
-    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes) {}
+    public KafkaOffsetQueries kafkaOffsets() {
+        return new KafkaOffsetQueries(this, trusted);
+    }
 
-    private CompletableFuture<Extent> extent(Place place) {
+    /**
+     * @param heads also knows what the last recovery kept
+     * @param level that of the last batch, or 0 if there is none
+     */
+    record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes, int level) {}
+
+    CompletableFuture<Extent> extent(Place place) {
         return extents.ask(place);
     }
 
@@ -122,7 +129,8 @@ public final class LogQueries {
                     var newest = isNewer ? checkpoint.positionIn(place.name()) : end.positionIn(place.name());
                     boolean possiblyStale = Math.min(some.answers(), heads.answers()) < trusted.members.quorum();
                     var span = new LogSpan(checkpoint.trimPointIn(place.name()), newest, possiblyStale);
-                    return new Extent(span, end, isNewer || end.isCheckpoint(), checkpoint.keptBytes());
+                    int level = isNewer ? checkpoint.level() : end.level();
+                    return new Extent(span, end, isNewer || end.isCheckpoint(), checkpoint.keptBytes(), level);
                 });
     }
 
@@ -197,7 +205,7 @@ public final class LogQueries {
      *
      * @param onTrimPoint hears the first offset that is kept, whenever that is proved anew
      */
-    private CompletableFuture<Optional<VerifiedRange>> rangeAt(
+    CompletableFuture<Optional<VerifiedRange>> rangeAt(
             Place place, long offset, ProvenHead heads, LongConsumer onTrimPoint) {
         return lookUp(
                 place,
@@ -261,7 +269,7 @@ public final class LogQueries {
         return in(name, this::recoveries).thenApply(known -> new QueryResult<>(known.number(), !known.isSure()));
     }
 
-    private CompletableFuture<KnownRecovery> recoveries(Place place) {
+    CompletableFuture<KnownRecovery> recoveries(Place place) {
         return recoveries.ask(place.group());
     }
 
@@ -301,7 +309,7 @@ public final class LogQueries {
     }
 
     /** A binary search for the first message beyond the earlier batches. An honest member's claim and a look at the message before it settle it at once. */
-    private final class BatchSearch {
+    final class BatchSearch {
         private final Place place;
         private final Predicate<Batch> isEarlier;
         private final ProvenHead heads;
@@ -494,7 +502,7 @@ public final class LogQueries {
         }
     }
 
-    private <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
+    <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
         var found = new CompletableFuture<Place>();
         topics.locate(name, found::complete, found::completeExceptionally);
         return found.thenCompose(question);
@@ -546,7 +554,7 @@ public final class LogQueries {
                         + ". `tally topic list` shows its readers, and `tally propose access` changes them, or `tally topic readers` if it is encrypted.");
     }
 
-    private ClientException tooFew(Place place) {
+    ClientException tooFew(Place place) {
         return new ClientException(
                 Failure.UNAVAILABLE,
                 "Too few members answered to be sure of what " + place.name() + " holds. "

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
@@ -24,6 +25,7 @@ public final class Message {
     private final PublisherId publisher;
     private final Roster roster;
     private final int epoch;
+    private final int level;
     private final @Nullable Slice slice;
     private final long sequence;
     private final ByteBuffer record;
@@ -53,12 +55,20 @@ public final class Message {
             long sequence,
             ByteBuffer record,
             Source source) {
-        this(after, publisher, roster, epoch, null, sequence, record, source);
+        this(after, publisher, roster, epoch, FormatLevel.LATEST, null, sequence, record, source);
     }
 
     /** @param index that of the record in the slice */
-    public Message(Position after, Slice slice, int index, Roster roster, int epoch, ByteBuffer record, Source source) {
-        this(after, slice.publisher(), roster, epoch, slice, slice.firstSequence() + index, record, source);
+    public Message(
+            Position after,
+            Slice slice,
+            int index,
+            Roster roster,
+            int epoch,
+            int level,
+            ByteBuffer record,
+            Source source) {
+        this(after, slice.publisher(), roster, epoch, level, slice, slice.firstSequence() + index, record, source);
     }
 
     private Message(
@@ -66,6 +76,7 @@ public final class Message {
             PublisherId publisher,
             Roster roster,
             int epoch,
+            int level,
             @Nullable Slice slice,
             long sequence,
             ByteBuffer record,
@@ -74,6 +85,7 @@ public final class Message {
         this.publisher = publisher;
         this.roster = roster;
         this.epoch = epoch;
+        this.level = level;
         this.slice = slice;
         this.sequence = sequence;
         this.record = record;
@@ -87,6 +99,7 @@ public final class Message {
         this.publisher = sealed.publisher;
         this.roster = sealed.roster;
         this.epoch = sealed.epoch;
+        this.level = sealed.level;
         this.slice = sealed.slice;
         this.sequence = sealed.sequence;
         this.record = sealed.record;
@@ -124,6 +137,11 @@ public final class Message {
 
     public long offset() {
         return after.nextOffset() - 1;
+    }
+
+    /** The {@link FormatLevel} of its batch. */
+    public int level() {
+        return level;
     }
 
     /** The certified time of its batch. */

@@ -22,7 +22,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.tallystick.client.Register;
-import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -43,9 +42,8 @@ import org.tallystick.ledger.roster.Address;
  * @param brokers all that clients may turn to, the leader included
  * @param partsGroups whether each gateway is one broker for each group of nodes. P2: the client then has a connection for each, so a batch
  *     can wait for its group without holding up the answers about others. If it were refused instead, its retry could come out of order
- * @param hasEpochs whether partitions are given their {@link LeaderEpochs}
  */
-public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGroups, boolean hasEpochs) {
+public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGroups) {
     /** The highest that it knows. aiokafka asks in a lower one, and kafka-python in 1 or a higher one. */
     private static final int METADATA_VERSION_OF_KAFKAJS = 6;
 
@@ -75,10 +73,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .distinct()
                 .map(ClusterMetadata::brokerAt);
         return new ClusterMetadata(
-                first,
-                Stream.concat(Stream.of(first), others).toList(),
-                software.takesBrokersAtOneAddress(),
-                LeaderEpochs.areCheckedBy(software));
+                first, Stream.concat(Stream.of(first), others).toList(), software.takesBrokersAtOneAddress());
     }
 
     /** kafka-python and sarama ask for a coordinator just as kafkajs does. They are told of broker 0 there, so their lists must have it too. */
@@ -99,7 +94,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
     }
 
     public ClusterMetadata withOneBrokerEach() {
-        return new ClusterMetadata(leader, brokers, false, hasEpochs);
+        return new ClusterMetadata(leader, brokers, false);
     }
 
     private static int idFor(Node gateway, int group) {
@@ -244,10 +239,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
                                 .setLeaderId(leaderOf(app, topic, index))
-                                .setLeaderEpoch(
-                                        hasEpochs
-                                                ? app.recoveries().lookUp(topic, index)
-                                                : RecordBatch.NO_PARTITION_LEADER_EPOCH)
+                                .setLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH)
                                 .setReplicaNodes(List.of(leaderOf(app, topic, index)))
                                 .setIsrNodes(List.of(leaderOf(app, topic, index))))
                         .toList());

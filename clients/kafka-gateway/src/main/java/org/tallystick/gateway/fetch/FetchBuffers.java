@@ -18,10 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
-import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.KafkaOffsets;
+import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
@@ -49,9 +51,6 @@ final class FetchBuffers {
 
     /** While the user has no memory to spare, what was read ahead is kept only this long after the last fetch. */
     private static final long UNFETCHED_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-    /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
-    static final long SECOND_LOOK_MILLIS = 1000;
 
     /** A connection with many partitions asks for at most 200 outdated spans a second. */
     private static final long NANOS_PER_RENEWAL = TimeUnit.MILLISECONDS.toNanos(5);
@@ -81,23 +80,28 @@ final class FetchBuffers {
         this.backlog = new Feed(app, thread, this::drain);
     }
 
-    /** The buffer that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
+    /** The buffer that begins at this offset. It is started if the consumer is new to the partition, has sought elsewhere, or has outlived a recovery. */
     PartitionBuffer at(TopicPartition partition, long offset) {
         PartitionBuffer buffer = buffers.get(partition);
-        if (buffer == null || !buffer.skipTo(offset)) {
+        if (buffer == null || !buffer.skipTo(offset) || isOutdated(partition, buffer)) {
             if (buffer != null) {
                 buffer.release();
                 backlog.unsubscribe(partition);
             }
             buffer = new PartitionBuffer(offset, live, app.policy().timestampLead());
             buffers.put(partition, buffer);
-            start(partition, buffer);
+            start(partition, buffer, offset);
         } else if (backlog.isPaused() && buffer.feed().equals(backlog) && buffer.hasCaughtUp()) {
             buffer.moveTo(live);
         }
         buffer.askedAtNanos = System.nanoTime();
         renewStaleSpan(partition, buffer);
         return buffer;
+    }
+
+    /** A subscriber that has yet to read anything would wait for its offset, however far below that a loss begins. */
+    private boolean isOutdated(TopicPartition partition, PartitionBuffer buffer) {
+        return buffer.span != null && buffer.isOutdatedBy(app.recoveries().lookUp(partition));
     }
 
     /** The consumer is not told where the log ends until a quorum has shown that. */
@@ -113,14 +117,15 @@ final class FetchBuffers {
             return;
         }
         buffer.isAskingForSpan = true;
-        long sinceNanos = System.nanoTime() + (isStale ? TimeUnit.MILLISECONDS.toNanos(SECOND_LOOK_MILLIS) : 0);
+        long sinceNanos =
+                System.nanoTime() + (isStale ? TimeUnit.MILLISECONDS.toNanos(FetchPlaces.SECOND_LOOK_MILLIS) : 0);
         var _ = (isStale ? spanAfterAPause(partition, buffer) : span(partition, buffer))
                 .whenCompleteAsync(
                         (span, error) -> {
                             buffer.isAskingForSpan = false;
                             buffer.span = error == null
                                     ? span
-                                    : PartitionBuffer.unconfirmed(Objects.requireNonNull(buffer.span));
+                                    : Objects.requireNonNull(buffer.span).unconfirmed();
                             buffer.spanAtNanos = sinceNanos;
                         },
                         thread);
@@ -144,75 +149,67 @@ final class FetchBuffers {
         });
     }
 
-    private CompletableFuture<LogSpan> span(TopicPartition partition, PartitionBuffer buffer) {
+    private CompletableFuture<KafkaSpan> span(TopicPartition partition, PartitionBuffer buffer) {
         QuorumContact contact = Objects.requireNonNull(buffer.contact);
-        return app.client().spanOfOffsets(partition).thenApply(span -> {
-            if (!span.possiblyStale()) {
-                contact.onQuorumHeard();
-            }
-            return span;
-        });
+        return app.numbers().span(partition).thenApply(span -> noted(span, contact));
     }
 
-    private CompletableFuture<LogSpan> spanAfterAPause(TopicPartition partition, PartitionBuffer buffer) {
+    private static KafkaSpan noted(KafkaSpan span, QuorumContact contact) {
+        if (!span.possiblyStale()) {
+            contact.onQuorumHeard();
+        }
+        return span;
+    }
+
+    private CompletableFuture<KafkaSpan> spanAfterAPause(TopicPartition partition, PartitionBuffer buffer) {
         return CompletableFuture.supplyAsync(
-                        () -> partition, CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
+                        () -> partition,
+                        CompletableFuture.delayedExecutor(FetchPlaces.SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
                 .thenCompose(_ -> span(partition, buffer));
     }
 
-    private void start(TopicPartition partition, PartitionBuffer buffer) {
-        long offset = buffer.nextOffset();
+    private void start(TopicPartition partition, PartitionBuffer buffer, long offset) {
         app.partition(partition.topic(), partition.partition(), Right.READ)
                 .thenCompose(_ -> app.topic(partition.topic()))
                 .thenComposeAsync(
                         topic -> {
                             waits.noteUseOf(topic.groupOf(partition.partition()));
                             buffer.contact = app.contactWith(topic.groupOf(partition.partition()));
-                            if (offset >>> 61 != 0) {
+                            if (!KafkaOffsets.isPossible(offset)) {
                                 throw new OffsetOutOfRangeException(offset + " is not an offset.");
                             }
-                            if (buffer.equals(buffers.get(partition))) {
-                                startReading(partition, offset);
-                            }
-                            return spanReaching(partition, buffer, offset);
+                            startReading(partition, buffer);
+                            return FetchPlaces.of(app, partition, offset);
                         },
                         thread)
                 .whenCompleteAsync(
-                        (span, error) -> {
+                        (place, error) -> {
                             if (error != null) {
                                 app.onError(error);
+                                buffer.error = error;
+                            } else if (buffer.equals(buffers.get(partition))) {
+                                onFound(partition, buffer, place);
                             }
-                            buffer.span = span;
-                            buffer.error = error != null ? error : buffer.error;
                             onNews.run();
                         },
                         thread);
     }
 
-    private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, PartitionBuffer buffer, long offset) {
-        return span(partition, buffer).thenCompose(span -> {
-            if (offset < span.start().nextOffset()) {
-                throw new OffsetOutOfRangeException("Offset " + offset + " of " + partition + " has expired.");
+    private void onFound(TopicPartition partition, PartitionBuffer buffer, KafkaSpan.Place place) {
+        noted(place.span(), Objects.requireNonNull(buffer.contact));
+        try {
+            if (!buffer.onFound(place)) {
+                startReading(partition, buffer);
             }
-            return offset <= span.end().nextOffset()
-                    ? CompletableFuture.completedFuture(span)
-                    : spanAfterAPause(partition, buffer)
-                            .thenApply(again -> requireReached(again, offset))
-                            .exceptionallyCompose(error -> LeaderEpochs.failOnceChecked(app, partition, error));
-        });
-    }
-
-    private static LogSpan requireReached(LogSpan span, long offset) {
-        if (offset > span.end().nextOffset()) {
-            throw span.possiblyStale()
-                    ? new ReplicaNotAvailableException(
-                            "Too few members answer to tell whether the log has that offset.")
-                    : new OffsetOutOfRangeException("The log has not reached offset " + offset + ".");
+        } catch (RuntimeException e) {
+            buffer.error = e;
         }
-        return span;
     }
 
-    private void startReading(TopicPartition partition, long offset) {
+    private void startReading(TopicPartition partition, PartitionBuffer buffer) {
+        if (!buffer.equals(buffers.get(partition))) {
+            return;
+        }
         if (!live.isOpen()) {
             if (!charge(bytes() + Feed.SUBSCRIBER_BYTES)) {
                 throw new ReplicaNotAvailableException(memory.describeLack());
@@ -222,7 +219,7 @@ final class FetchBuffers {
         if (memoryTimer == null) {
             memoryTimer = thread.scheduleWithFixedDelay(this::makeWayIfUnfetched, 1, 1, TimeUnit.SECONDS);
         }
-        live.seek(partition, Start.offset(offset));
+        live.seek(partition, Start.offset(buffer.nextOffset()));
     }
 
     /** A timer does this, because a consumer that has paused all its partitions sends no fetch. */
@@ -360,17 +357,8 @@ final class FetchBuffers {
                 }
                 case Feed.Unreadable unreadable -> stopAt(feed, unreadable);
                 case ClientException error
-                when error.position().isPresent() -> {
-                    LOG.error(
-                            "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
-                            app.name(),
-                            error.getMessage());
-                    TopicPartition partition = error.position().get().topicPartition();
-                    PartitionBuffer buffer = buffers.get(partition);
-                    if (buffer != null) {
-                        buffer.onDiverged(app.recoveries().afterAnOutageOf(partition, thread));
-                    }
-                }
+                when error.position().isPresent() ->
+                    onDiverged(error.position().get().topicPartition(), error);
                 default -> {
                     // It does not say which partition has stopped. Starting each again finds that one's own error.
                     LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
@@ -379,6 +367,28 @@ final class FetchBuffers {
             }
         }
         onNews.run();
+    }
+
+    private void onDiverged(TopicPartition partition, ClientException error) {
+        PartitionBuffer buffer = buffers.get(partition);
+        if (buffer == null) {
+            return;
+        }
+        buffer.onDiverged();
+        var _ = Futures.attempt(() -> app.client().lastRecoveryOf(partition))
+                .whenCompleteAsync(
+                        (last, failure) -> {
+                            if (failure == null && buffer.isOutdatedBy(last.value())) {
+                                buffer.onOutdated();
+                            } else {
+                                LOG.error(
+                                        "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
+                                        app.name(),
+                                        error.getMessage());
+                                buffer.onStopped();
+                            }
+                        },
+                        thread);
     }
 
     private void stopAt(Feed feed, Feed.Unreadable one) {

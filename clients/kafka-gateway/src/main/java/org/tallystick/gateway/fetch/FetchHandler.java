@@ -24,9 +24,9 @@ import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.KafkaOffsets;
+import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
@@ -90,14 +90,12 @@ public final class FetchHandler {
 
     private final class Waiting {
         final FetchRequestData request;
-        final ClientSoftware software;
         final List<Wanted> wanted = new ArrayList<>();
         final long sinceNanos = System.nanoTime();
         final CompletableFuture<FetchResponseData> answer = new CompletableFuture<>();
         final List<Future<?>> timers = new ArrayList<>(2);
 
-        Waiting(FetchRequestData request, ClientSoftware software) {
-            this.software = software;
+        Waiting(FetchRequestData request) {
             this.request = request;
         }
 
@@ -131,12 +129,12 @@ public final class FetchHandler {
         this.fetchBuffers = new FetchBuffers(app, memory, thread, waits, this::look);
     }
 
-    public CompletableFuture<FetchResponseData> answer(FetchRequest request, ClientSoftware software) {
+    public CompletableFuture<FetchResponseData> answer(FetchRequest request) {
         if (request.data().sessionId() != FetchMetadata.INVALID_SESSION_ID) {
             return CompletableFuture.completedFuture(
                     new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
         }
-        var next = new Waiting(request.data(), software);
+        var next = new Waiting(request.data());
         lookups.values().removeIf(lookup -> next.sinceNanos - lookup.askedAtNanos > FORGET_NANOS);
         int receiptBytes = roomForEachLookupOf(request.data());
         var seen = new HashSet<TopicPartition>();
@@ -226,9 +224,6 @@ public final class FetchHandler {
                     Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())),
                     isSetAside(wanted) ? share : limit,
                     used == 0);
-            if (LeaderEpochs.areCheckedBy(fetch.software)) {
-                part = LeaderEpochs.unlessFenced(app, wanted.topic, wanted.asked.currentLeaderEpoch(), part);
-            }
             used += part.records().sizeInBytes();
             if (topics.isEmpty() || !topics.getLast().topic().equals(wanted.topic)) {
                 topics.add(new FetchableTopicResponse().setTopic(wanted.topic));
@@ -291,19 +286,21 @@ public final class FetchHandler {
     }
 
     /**
-     * Consumers take the high watermark for the end, so it is left unknown if that may lie before an acknowledged record.
+     * Consumers take the high watermark for the end, so it is left unknown if that may lie before an acknowledged record. So is
+     * the start once offsets have jumped, as it would take the oldest batch to tell its mark.
      *
      * @param readUpTo an offset that the log is known to have reached since the span was found
      */
-    static PartitionData served(int partition, LogSpan span, long readUpTo, MemoryRecords records) {
-        long end = span.possiblyStale()
-                ? FetchResponse.INVALID_HIGH_WATERMARK
-                : Math.max(span.end().nextOffset(), readUpTo);
+    static PartitionData served(int partition, KafkaSpan span, long readUpTo, MemoryRecords records) {
+        long end = span.possiblyStale() ? FetchResponse.INVALID_HIGH_WATERMARK : Math.max(span.end(), readUpTo);
+        long start = KafkaOffsets.markOf(span.end()) == 0
+                ? span.inTheLog().start().nextOffset()
+                : FetchResponse.INVALID_LOG_START_OFFSET;
         return new PartitionData()
                 .setPartitionIndex(partition)
                 .setHighWatermark(end)
                 .setLastStableOffset(end)
-                .setLogStartOffset(span.start().nextOffset())
+                .setLogStartOffset(start)
                 .setRecords(records);
     }
 

@@ -12,11 +12,16 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResultCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.LogSpan;
-import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -63,6 +68,30 @@ public final class ListOffsetsHandler {
         return hasTimes ? order.then(() -> answerAll(request)) : answerAll(request);
     }
 
+    /** No partition has a leader epoch, so any that a client names lasts to the log's end. */
+    public CompletableFuture<OffsetForLeaderEpochResponseData> answer(OffsetsForLeaderEpochRequest request) {
+        return Futures.forEach(
+                        request.data().topics(),
+                        topic -> Futures.forEach(topic.partitions(), asked -> endOfEpoch(topic.topic(), asked))
+                                .thenApply(ends -> new OffsetForLeaderTopicResult()
+                                        .setTopic(topic.topic())
+                                        .setPartitions(ends)))
+                .thenApply(topics -> new OffsetForLeaderEpochResponseData()
+                        .setTopics(new OffsetForLeaderTopicResultCollection(topics)));
+    }
+
+    private CompletableFuture<EpochEndOffset> endOfEpoch(String topic, OffsetForLeaderPartition asked) {
+        var latest = new ListOffsetsPartition()
+                .setPartitionIndex(asked.partition())
+                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        return answer(topic, latest)
+                .thenApply(end -> new EpochEndOffset()
+                        .setPartition(asked.partition())
+                        .setErrorCode(end.errorCode())
+                        .setLeaderEpoch(Math.max(0, asked.leaderEpoch()))
+                        .setEndOffset(end.offset()));
+    }
+
     private static boolean isByTimestamp(long time) {
         return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP;
     }
@@ -93,11 +122,14 @@ public final class ListOffsetsHandler {
         if (time != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             return unlessSilent(
                     partition,
-                    isByTimestamp(time) && !isOfReceipts
-                            ? searches.find(partition, time)
-                            : find(app.client(), partition, time));
+                    isByTimestamp(time)
+                            ? (isOfReceipts
+                                            ? findReceipt(app.client(), partition, time)
+                                            : searches.find(partition, time))
+                                    .thenCompose(found -> renumbered(partition, found))
+                            : findEdge(partition, time));
         }
-        var start = slowStarts.containsKey(partition) ? slowStarts.get(partition) : find(app.client(), partition, time);
+        var start = slowStarts.containsKey(partition) ? slowStarts.get(partition) : findEdge(partition, time);
         return unlessSilent(partition, start)
                 .whenCompleteAsync(
                         (_, _) -> {
@@ -125,7 +157,31 @@ public final class ListOffsetsHandler {
         searches.close();
     }
 
-    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+    private CompletableFuture<ListOffsetsPartitionResponse> renumbered(
+            TopicPartition partition, ListOffsetsPartitionResponse found) {
+        return found.offset() < 0
+                ? CompletableFuture.completedFuture(found)
+                : app.numbers().ofRecord(partition, found.offset()).thenApply(found.duplicate()::setOffset);
+    }
+
+    private CompletableFuture<ListOffsetsPartitionResponse> findEdge(TopicPartition partition, long time) {
+        CompletableFuture<Long> offset = time == ListOffsetsRequest.LATEST_TIMESTAMP
+                ? app.numbers().span(partition).thenApply(span -> {
+                    requireItsEnd(span.inTheLog());
+                    return span.end();
+                })
+                : app.numbers().start(partition);
+        return offset.thenApply(new ListOffsetsPartitionResponse()::setOffset);
+    }
+
+    /** Kafka's answer cannot say that an end is unconfirmed, and such an end may lie before an acknowledged record. */
+    private static void requireItsEnd(LogSpan span) {
+        if (span.possiblyStale()) {
+            throw new ReplicaNotAvailableException("Too few members answer to tell where the log ends.");
+        }
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> findReceipt(
             TallyClient client, TopicPartition partition, long time) {
         if (time >= 0) {
             return client.offsetAt(partition, time)
@@ -134,16 +190,8 @@ public final class ListOffsetsHandler {
                     .thenApply(found -> found.timestamp() < time ? new ListOffsetsPartitionResponse() : found);
         }
         return client.spanOfOffsets(partition).thenCompose(span -> {
-            if (span.possiblyStale()
-                    && (time == ListOffsetsRequest.LATEST_TIMESTAMP || time == ListOffsetsRequest.MAX_TIMESTAMP)) {
-                // Kafka's answer has no room for the mark, and this end may lie before an acknowledged record.
-                throw new ReplicaNotAvailableException("Too few members answer to tell where the log ends.");
-            }
-            if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
-                return messageAt(client, partition, span.end().nextOffset() - 1);
-            }
-            Position place = time == ListOffsetsRequest.LATEST_TIMESTAMP ? span.end() : span.start();
-            return CompletableFuture.completedFuture(new ListOffsetsPartitionResponse().setOffset(place.nextOffset()));
+            requireItsEnd(span);
+            return messageAt(client, partition, span.end().nextOffset() - 1);
         });
     }
 

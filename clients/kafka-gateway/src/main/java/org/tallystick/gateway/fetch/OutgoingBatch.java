@@ -20,33 +20,30 @@ import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Consecutive messages as one Kafka batch. */
 final class OutgoingBatch {
-    private final long firstOffset;
     private final int expectedBytes;
     private final int maxBytes;
     private final boolean mustHaveOne;
     private final TimestampLead lead;
     private @Nullable MemoryRecordsBuilder builder;
-    private int leaderEpoch;
+    private long nextOffset;
 
     /** Most messages have the same verified headers as the one before. */
     private List<RecordHeader> verified = List.of();
 
     private @Nullable Message verifiedFor;
 
-    OutgoingBatch(long firstOffset, int expectedBytes, int maxBytes, boolean mustHaveOne, TimestampLead lead) {
-        this.firstOffset = firstOffset;
+    OutgoingBatch(int expectedBytes, int maxBytes, boolean mustHaveOne, TimestampLead lead) {
         this.expectedBytes = expectedBytes;
         this.maxBytes = maxBytes;
         this.mustHaveOne = mustHaveOne;
         this.lead = lead;
     }
 
-    /** Returns false if it does not fit, or is of another {@linkplain LeaderEpochs epoch}. */
-    boolean add(Message message) {
+    /** Returns false if it does not fit, or the offsets jump before it. */
+    boolean add(long offset, Message message) {
         if (verifiedFor == null
                 || !verifiedFor.chainHash().equals(message.chainHash())
                 || !verifiedFor.publisher().equals(message.publisher())
@@ -61,15 +58,13 @@ final class OutgoingBatch {
                     message.possiblyStale());
             verified.addFirst(flag(message.isOpened() ? VerifiedHeaders.DECRYPTED : VerifiedHeaders.PLAIN));
         }
-        long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
         // Not through the message, which would keep what it has unpacked.
         try {
-            return add(message.decode(), verified, message.timeMillis(), recovery);
+            return add(offset, message.decode(), verified, message.timeMillis());
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(flag(VerifiedHeaders.UNDECODABLE));
-            return add(
-                    new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis(), recovery);
+            return add(offset, new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis());
         }
     }
 
@@ -95,8 +90,8 @@ final class OutgoingBatch {
     }
 
     /** The sender's headers keep their places, and the gateway's follow. */
-    boolean add(Content content, List<RecordHeader> gateways, long certifiedMillis, long recovery) {
-        if (builder != null && recovery != leaderEpoch) {
+    boolean add(long offset, Content content, List<RecordHeader> gateways, long certifiedMillis) {
+        if (builder != null && offset != nextOffset) {
             return false;
         }
         var all = new ArrayList<RecordHeader>(content.headers().size() + gateways.size());
@@ -117,17 +112,17 @@ final class OutgoingBatch {
             return false;
         }
         if (builder == null) {
-            leaderEpoch = Math.toIntExact(recovery);
             builder = MemoryRecords.builder(
                     ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + Math.max(size, expectedBytes)),
                     RecordBatch.CURRENT_MAGIC_VALUE,
                     Compression.NONE,
                     TimestampType.CREATE_TIME,
-                    firstOffset,
+                    offset,
                     RecordBatch.NO_TIMESTAMP,
-                    leaderEpoch);
+                    RecordBatch.NO_PARTITION_LEADER_EPOCH);
         }
         builder.append(lead.shown(content.timestampMillis(), certifiedMillis), content.key(), content.value(), headers);
+        nextOffset = offset + 1;
         return true;
     }
 

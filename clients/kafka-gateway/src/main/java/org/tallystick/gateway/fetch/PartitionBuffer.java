@@ -3,19 +3,22 @@ package org.tallystick.gateway.fetch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.KafkaOffsets;
+import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
-import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.gateway.wire.TimestampLead;
+import org.tallystick.ledger.log.FormatLevel;
 
-/** The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. */
+/**
+ * The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. It numbers them as the log
+ * was when the consumer's place in it was found, so it takes none of a later recovery.
+ */
 final class PartitionBuffer {
     private static final int BYTES_AROUND_A_MESSAGE = 256;
     private static final int FEW_MESSAGES = 256;
@@ -43,12 +46,26 @@ final class PartitionBuffer {
     /** The last moment at which a message arrived that had evidently waited in the log. */
     private long lateAtNanos;
 
+    /** The {@linkplain KafkaOffsets offset} that the consumer has last asked for. */
+    private long askedOffset;
+
+    /** Kafka's offset behind the last message taken, or 0. */
+    private long readUpTo;
+
+    /** Of the last message taken. */
+    private int level = FormatLevel.LATEST;
+
+    /** Null until the consumer's place is found. */
+    private @Nullable KafkaOffsets offsets;
+
+    /** In the log. */
     private long firstOffset;
+
     private long bytes;
 
     /** Null until the members have shown what the partition holds. A high watermark that is too low reads as its end. */
     @Nullable
-    LogSpan span;
+    KafkaSpan span;
 
     /** When it was asked for. */
     long spanAtNanos = System.nanoTime();
@@ -64,11 +81,8 @@ final class PartitionBuffer {
     /** Its consumer may have read records that the log no longer has, so it must not read on from any of its offsets. */
     private boolean hasDiverged;
 
-    /** Until it completes, a consumer that would go back by itself at a later leader epoch is not told that it has diverged. */
-    private CompletableFuture<?> lastRecovery = CompletableFuture.completedFuture(null);
-
-    /** How many messages it held then. They are dropped, or they would take the room of the connection's other partitions. */
-    private int dropped;
+    /** It has diverged, and no recovery lets its consumer go on. */
+    private boolean isStopped;
 
     long askedAtNanos;
 
@@ -76,10 +90,52 @@ final class PartitionBuffer {
 
     PartitionBuffer(long offset, Feed feed, TimestampLead lead) {
         this.lead = lead;
-        this.firstOffset = offset;
+        this.askedOffset = offset;
+        this.firstOffset = KafkaOffsets.inTheLog(offset);
         this.feed = feed;
         this.pausedBeforeAtNanos = spanAtNanos;
         this.lateAtNanos = spanAtNanos;
+    }
+
+    /**
+     * Reading has begun at the offset's low bits, which is right unless it jumps there. Returns false if it must begin again at
+     * {@link #nextOffset}.
+     */
+    boolean onFound(KafkaSpan.Place place) {
+        span = place.span();
+        offsets = span.offsets();
+        if (place.offset() == firstOffset && !hasDiverged && messages.stream().allMatch(this::isOfItsLog)) {
+            readUpTo = messages.isEmpty() ? 0 : offsetOf(messages.getLast()) + 1;
+            return true;
+        }
+        dropMessages();
+        firstOffset = place.offset();
+        level = FormatLevel.LATEST;
+        reached = null;
+        error = null;
+        hasDiverged = false;
+        isStopped = false;
+        return false;
+    }
+
+    private long offsetOf(Message message) {
+        return Objects.requireNonNull(offsets).of(message);
+    }
+
+    private boolean isOfItsLog(Message message) {
+        return Objects.requireNonNull(offsets).covers(message.positionAfter().view())
+                && offsetOf(message) >= askedOffset;
+    }
+
+    /**
+     * Whether the consumer's place must be found anew. Below level 4 its offset would not show a loss, and only this buffer's subscriber can.
+     */
+    boolean isOutdatedBy(int recovery) {
+        return offsets != null && recovery > offsets.lastRecovery() && level >= FormatLevel.FOURTH;
+    }
+
+    private long endOfSpan() {
+        return Objects.requireNonNull(span).inTheLog().end().nextOffset();
     }
 
     Feed feed() {
@@ -105,12 +161,12 @@ final class PartitionBuffer {
 
     /** Whether its consumer has taken all that the log is known to hold. */
     boolean hasCaughtUp() {
-        return messages.isEmpty() && span != null && nextOffset() >= span.end().nextOffset();
+        return messages.isEmpty() && span != null && nextOffset() >= endOfSpan();
     }
 
     /** True too while that is not known. */
     boolean isFarBehind() {
-        return span == null || span.end().nextOffset() - nextOffset() > FEW_MESSAGES;
+        return span == null || endOfSpan() - nextOffset() > FEW_MESSAGES;
     }
 
     private void grow(long moreBytes) {
@@ -123,20 +179,22 @@ final class PartitionBuffer {
         grow(-bytes);
     }
 
-    static LogSpan unconfirmed(LogSpan span) {
-        return new LogSpan(span.start(), span.end(), true);
+    private void dropMessages() {
+        messages.clear();
+        release();
     }
 
     /** What has been read shows how the log has grown since the span, but not while the subscriber is paused, is behind, or may be cut off. */
     boolean isSpanOutdated() {
-        long behindAtNanos = span != null && nextOffset() < span.end().nextOffset() ? System.nanoTime() : lateAtNanos;
+        long behindAtNanos = span != null && nextOffset() < endOfSpan() ? System.nanoTime() : lateAtNanos;
         return behindAtNanos - spanAtNanos > SPAN_LASTS_NANOS
                 || lastPausedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS
                 || (contact != null && contact.lastLapsedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS);
     }
 
+    /** In the log. */
     long nextOffset() {
-        return firstOffset + messages.size() + dropped;
+        return firstOffset + messages.size();
     }
 
     long bytes() {
@@ -151,19 +209,33 @@ final class PartitionBuffer {
         return hasDiverged;
     }
 
-    /** It stays so until the consumer seeks elsewhere. This is the one error that Kafka's consumers neither retry in silence nor cure by a reset. */
-    void onDiverged(CompletableFuture<?> lastRecovery) {
-        this.lastRecovery = lastRecovery;
+    /** The consumer waits until it is known whether a recovery lets it go on. The messages would take the room of the connection's other partitions. */
+    void onDiverged() {
         hasDiverged = true;
-        dropped += messages.size();
-        messages.clear();
-        release();
-        error = new CorruptRecordException();
+        dropMessages();
+        error = FetchPlaces.outdated();
+    }
+
+    /** It is given up once its consumer has had the error. */
+    void onOutdated() {
+        hasDiverged = false;
+        error = FetchPlaces.outdated();
+    }
+
+    /** It stays so until the consumer seeks elsewhere. This is the one error that Kafka's consumers neither retry in silence nor cure by a reset. */
+    void onStopped() {
+        isStopped = hasDiverged;
     }
 
     /** Takes the message if it is the next. Others are left over from before a seek. */
     void offer(Message message) {
         if (!hasDiverged && message.offset() == nextOffset()) {
+            if (offsets != null && !isOfItsLog(message)) {
+                error = FetchPlaces.outdated();
+                return;
+            }
+            readUpTo = offsets == null ? 0 : offsetOf(message) + 1;
+            level = message.level();
             messages.add(message);
             grow(costOf(message));
             reached = message.possiblyStale() ? null : message.positionAfter();
@@ -185,11 +257,14 @@ final class PartitionBuffer {
 
     /** Returns false if the offset is not one that it can go on from. */
     boolean skipTo(long offset) {
-        if (offset < firstOffset || offset > nextOffset()) {
+        if (offset < askedOffset || offset > Math.max(askedOffset, readUpTo)) {
             return false;
         }
-        for (; !hasDiverged && firstOffset < offset; firstOffset++) {
-            grow(-costOf(messages.remove()));
+        if (!hasDiverged && offset > askedOffset) {
+            askedOffset = offset;
+            for (; !messages.isEmpty() && offsetOf(messages.element()) < offset; firstOffset++) {
+                grow(-costOf(messages.remove()));
+            }
         }
         return true;
     }
@@ -203,28 +278,27 @@ final class PartitionBuffer {
      * @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go
      */
     PartitionData answer(int partition, int maxBytes, int enoughBytes, boolean mustHaveOne) {
-        if (hasDiverged) {
-            return FetchHandler.failed(
-                    partition, lastRecovery.isDone() ? new CorruptRecordException() : KafkaErrors.timedOut());
+        if (isStopped) {
+            return FetchHandler.failed(partition, new CorruptRecordException());
         }
         if (error != null && (span == null || messages.isEmpty())) {
             return FetchHandler.failed(partition, error);
         }
-        LogSpan known = Objects.requireNonNull(span);
-        var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
+        KafkaSpan known = Objects.requireNonNull(span);
+        var batch = new OutgoingBatch((int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
         long servedUpTo = firstOffset;
         long servedBytes = 0;
         for (Message message : messages) {
-            if (servedBytes > enoughBytes || !batch.add(message)) {
+            if (servedBytes > enoughBytes || !batch.add(offsetOf(message), message)) {
                 break;
             }
             servedBytes += message.recordBytes();
             servedUpTo++;
         }
-        if (isSpanOutdated() && servedUpTo >= Math.max(known.end().nextOffset(), nextOffset())) {
+        if (isSpanOutdated() && servedUpTo >= Math.max(endOfSpan(), nextOffset())) {
             // The consumer would take this for the end, and the log may have gone on unseen.
-            known = unconfirmed(known);
+            known = known.unconfirmed();
         }
-        return FetchHandler.served(partition, known, nextOffset(), batch.build());
+        return FetchHandler.served(partition, known, readUpTo, batch.build());
     }
 }

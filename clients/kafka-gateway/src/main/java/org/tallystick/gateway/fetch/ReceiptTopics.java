@@ -4,15 +4,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.LagMeter;
 import org.tallystick.client.model.Content;
-import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.KafkaOffsets;
+import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -38,22 +37,17 @@ public final class ReceiptTopics {
         return new TopicPartition(Objects.requireNonNull(topicBehind(asked.topic())), asked.partition());
     }
 
-    private static MemoryRecords batchOf(
-            List<Receipt> receipts, int maxBytes, GatewayApp app, boolean isPossiblyStale) {
+    private static MemoryRecords batchOf(List<Receipt> receipts, int maxBytes, GatewayApp app, KafkaSpan span) {
         int expectedBytes = (int)
                 Math.min(maxBytes, (long) receipts.size() * receipts.getFirst().encode().length);
-        var batch = new OutgoingBatch(
-                receipts.getFirst().offset(),
-                expectedBytes,
-                maxBytes,
-                true,
-                app.policy().timestampLead());
+        var batch =
+                new OutgoingBatch(expectedBytes, maxBytes, true, app.policy().timestampLead());
         for (Receipt receipt : receipts) {
             if (!batch.add(
+                    span.offsets().of(receipt),
                     new Content(null, receipt.encode(), List.of(), null),
-                    headersOf(receipt, app, isPossiblyStale),
-                    receipt.timeMillis(),
-                    receipt.proof().batch().recovery())) {
+                    headersOf(receipt, app, span.possiblyStale()),
+                    receipt.timeMillis())) {
                 break;
             }
         }
@@ -74,45 +68,39 @@ public final class ReceiptTopics {
         return headers;
     }
 
-    private static CompletableFuture<LogSpan> spanFor(GatewayApp app, TopicPartition partition, long offset) {
-        CompletableFuture<LogSpan> first = app.client().spanOfOffsets(partition);
-        return first.thenCompose(span -> offset <= span.end().nextOffset()
-                ? first
-                : first.thenComposeAsync(
-                        _ -> app.client().spanOfOffsets(partition),
-                        CompletableFuture.delayedExecutor(FetchBuffers.SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS)));
-    }
-
     /** It gives the first receipt whatever its size, and never fails. */
     static CompletableFuture<PartitionData> fetch(
             GatewayApp app, TopicPartition twin, long offset, int maxBytes, Executor thread) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
-                .thenCompose(partition -> spanFor(app, partition, offset).thenCompose(span -> {
-                    if (offset == span.end().nextOffset()) {
+                .thenCompose(partition -> FetchPlaces.of(app, partition, offset).thenCompose(place -> {
+                    KafkaSpan span = place.span();
+                    if (place.offset() == span.inTheLog().end().nextOffset()) {
                         return CompletableFuture.completedFuture(
                                 FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));
                     }
                     // They are encoded away from the client's thread, which all of the app's connections share.
                     return app.client()
-                            .receiptsFrom(partition, offset, maxBytes)
+                            .receiptsFrom(partition, place.offset(), maxBytes)
                             .thenApplyAsync(
-                                    receipts -> {
-                                        if (receipts.isEmpty()) {
-                                            throw new OffsetOutOfRangeException(
-                                                    partition + " does not hold offset " + offset + ".");
-                                        }
-                                        return FetchHandler.served(
-                                                twin.partition(),
-                                                span,
-                                                offset + receipts.size(),
-                                                batchOf(receipts, maxBytes, app, span.possiblyStale()));
-                                    },
+                                    receipts -> FetchHandler.served(
+                                            twin.partition(),
+                                            span,
+                                            endOf(receipts, span.offsets()),
+                                            batchOf(receipts, maxBytes, app, span)),
                                     thread);
                 }))
-                .exceptionallyCompose(error -> LeaderEpochs.failOnceChecked(app, twin, error))
                 .exceptionally(error -> {
                     app.onError(error);
                     return FetchHandler.failed(twin.partition(), error);
                 });
+    }
+
+    /** They may have expired since their place was found, or a recovery may have come between. */
+    private static long endOf(List<Receipt> receipts, KafkaOffsets offsets) {
+        if (receipts.isEmpty()
+                || !receipts.stream().allMatch(receipt -> offsets.covers(KafkaOffsets.viewOf(receipt)))) {
+            throw FetchPlaces.outdated();
+        }
+        return offsets.of(receipts.getLast()) + 1;
     }
 }

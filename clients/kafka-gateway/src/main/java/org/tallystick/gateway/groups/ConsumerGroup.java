@@ -54,7 +54,6 @@ final class ConsumerGroup {
     }
 
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
-    final RecoveryWatch recoveries = new RecoveryWatch();
 
     /** Those of its topics in which its members have been told where to go on. */
     private final Set<String> resumedTopics = new HashSet<>();
@@ -122,8 +121,7 @@ final class ConsumerGroup {
         return Stream.concat(awaited.traces(), traces()).map(ConsumerTrace::id).toList();
     }
 
-    void onResumed(List<TopicPartition> partitions, List<RecoveryWatch.Premise> premises) {
-        premises.forEach(recoveries::add);
+    void onResumed(List<TopicPartition> partitions) {
         Set<String> asked = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
         assignedTopics().filter(asked::contains).forEach(resumedTopics::add);
     }
@@ -463,7 +461,6 @@ final class ConsumerGroup {
 
     /** Its consumers lose their partitions, whatever their assignor, and so ask for their offsets again. */
     void endGeneration(long nowMillis) {
-        recoveries.clear();
         consumers.values().forEach(consumer -> consumer.isDismissed = true);
         generation++;
         rebalance(nowMillis);

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -7,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,16 +19,14 @@ import org.tallystick.client.GroupPositions;
 import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.ledger.governance.Right;
@@ -43,7 +41,8 @@ import org.tallystick.ledger.roster.Names;
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
-    static final String LOST_NOTE = "Not committed. A recovery has lost the records from here to the committed offset.";
+    private static final String LOST_NOTE =
+            "Not committed. A recovery has lost the records from here to the committed offset.";
     private static final String MOVED_NOTE = "Not committed. MirrorMaker has copied no offset, so this is the start.";
     private static final String RUN_NOTE = "Not committed. The group's running consumers began here.";
     private static final String RECOVERED_NOTE =
@@ -53,7 +52,6 @@ final class DoubtedOffsets {
 
     private final GatewayApp app;
     private final LastRecoveries recoveries;
-    private final CheckedRecoveries checked;
     private final Function<String, CompletableFuture<Boolean>> isCopy;
     private final String group;
     private final GroupPositions positions;
@@ -61,14 +59,14 @@ final class DoubtedOffsets {
     private final Bookmarks saved;
     private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
+
+    /** These are in Kafka's offsets already. */
     private final Map<TopicPartition, Bookmark> runStarts = new ConcurrentHashMap<>();
-    private final Map<TopicPartition, Integer> leaderEpochs = new ConcurrentHashMap<>();
-    private final Set<RecoveryWatch.Premise> premises = ConcurrentHashMap.newKeySet();
+
     private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
 
     DoubtedOffsets(
             GatewayApp app,
-            CheckedRecoveries checked,
             Function<String, CompletableFuture<Boolean>> isCopy,
             String group,
             GroupPositions positions,
@@ -76,7 +74,6 @@ final class DoubtedOffsets {
         this.caller = caller;
         this.recoveries = app.recoveries();
         this.isCopy = isCopy;
-        this.checked = checked;
         this.app = app;
         this.group = group;
         this.positions = positions;
@@ -92,12 +89,14 @@ final class DoubtedOffsets {
         }
         return findStarts(partitions, origin)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
-                .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
-                .thenCompose(_ ->
-                        Futures.forEach(partitions, asked -> setBackIfLost(asked, last -> onChecked(asked, last))))
-                .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
-                .thenApply(
-                        _ -> new Resumed(saved.with(starts), runStarts, leaderEpochs, Map.of(), List.copyOf(premises)));
+                .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
+                .thenCompose(_ -> shown(saved.with(starts), partitions));
+    }
+
+    private CompletableFuture<Resumed> shown(Bookmarks all, Collection<TopicPartition> partitions) {
+        return new CommittedOffsets(app)
+                .shown(all, partitions, positions)
+                .thenApply(kafkas -> new Resumed(kafkas, runStarts, Map.of()));
     }
 
     /** For tools, which would otherwise count the lag from a lost offset, and take the end where a consumer is given the start. */
@@ -114,8 +113,8 @@ final class DoubtedOffsets {
                                         .forEach(unbegun::add))))
                 .thenCompose(_ -> findStarts(List.copyOf(unbegun), origin))
                 .thenCombine(
-                        Futures.forEach(all.byPartition().keySet(), asked -> setBackIfLost(asked, _ -> {})),
-                        (_, _) -> new Resumed(all.with(starts), runStarts, Map.of(), Map.of(), List.of()));
+                        Futures.forEach(all.byPartition().keySet(), this::setBackIfLost), (_, _) -> all.with(starts))
+                .thenCompose(found -> shown(found, found.byPartition().keySet()));
     }
 
     private CompletableFuture<?> findStarts(List<TopicPartition> partitions, long origin) {
@@ -189,48 +188,15 @@ final class DoubtedOffsets {
         if (begunAt < 0) {
             return CompletableFuture.completedFuture(null);
         }
-        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
-        return unlessUnreadable(recoveries
-                .of(partition)
-                .thenCompose(last -> {
-                    long begunIn = positions.numberOf(TableNote.ofRunAt(group, asked.topic(), last.group())) - 1;
-                    return recoveries.keptUpTo(partition, begunAt, Math.max(0, begunIn), last.number());
-                })
-                .thenCombine(startUnlessDown(asked), Math::max)
+        return unlessUnreadable(startUnlessDown(asked)
+                .thenCompose(start -> KafkaOffsets.inTheLog(begunAt) < start
+                        ? app.numbers().start(ReceiptTopics.partitionBehind(asked))
+                        : CompletableFuture.completedFuture(begunAt))
                 .thenAccept(offset -> runStarts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
     }
 
-    /**
-     * A consumer that checks no {@link LeaderEpochs} cannot find out later that its offset was lost. A member can be made to ask again. Any
-     * other is given its offset only on a quorum's word.
-     */
-    private CompletableFuture<Void> watchForItsConsumer(TopicPartition asked) {
-        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
-        boolean mayCheck = LeaderEpochs.areCheckedBy(caller.software());
-        // Early releases of librdkafka do not, and they commit no epoch.
-        if (caller.software() == ClientSoftware.JAVA
-                || (mayCheck && positions.factsOf(asked).isItsConsumersWord())
-                || !Names.isValid(partition.topic())) {
-            return CompletableFuture.completedFuture(null);
-        }
-        if (caller.hasJoined()) {
-            return unlessUnreadable(recoveries.of(partition).thenAccept(last -> {
-                if (!mayCheck || !last.isConfirmed()) {
-                    premises.add(new RecoveryWatch.Premise(partition, last));
-                }
-            }));
-        }
-        return !saved.byPartition().containsKey(asked)
-                ? CompletableFuture.completedFuture(null)
-                : unlessUnreadable(recoveries.awaitOf(partition).thenAccept(last -> {
-                    if (!last.isConfirmed()) {
-                        throw KafkaErrors.timedOut();
-                    }
-                }));
-    }
-
-    /** After a loss, new records take the offsets of those that the group had read. */
-    private CompletableFuture<Void> setBackIfLost(TopicPartition asked, Consumer<LastRecoveries.Last> onJudged) {
+    /** After a loss, new records take the log's offsets of those that the group had read. */
+    private CompletableFuture<Void> setBackIfLost(TopicPartition asked) {
         Bookmark stored = saved.byPartition().get(asked);
         long recovery = positions.recoveryOf(asked);
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
@@ -239,31 +205,11 @@ final class DoubtedOffsets {
         TopicPartition partition = ReceiptTopics.partitionBehind(asked);
         return unlessUnreadable(recoveries
                 .of(partition)
-                .thenCompose(last -> recoveries
-                        .keptUpTo(partition, stored.nextOffset(), recovery, last.number())
-                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last))
-                        .thenRun(() -> onJudged.accept(last))));
+                .thenCompose(last -> recoveries.keptUpTo(partition, stored.nextOffset(), recovery, last.number()))
+                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept)));
     }
 
-    /** Until its first commit, nothing else says of which log a consumer's offset is. */
-    private CompletableFuture<Void> noteRecoveryIfUnbegun(TopicPartition asked) {
-        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
-        if (saved.byPartition().containsKey(asked) || !Names.isValid(partition.topic())) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return unlessUnreadable(recoveries.of(partition).thenAccept(last -> {
-            firstStarts.put(TableNote.ofFirstStartAt(group, asked.topic(), last.group()), last.number() + 1);
-            onChecked(asked, last);
-        }));
-    }
-
-    private void setBack(TopicPartition asked, long committed, long kept, LastRecoveries.Last last) {
-        // Apps expect to get back just what they have committed. But while the gateway cannot rule a loss out, the
-        // consumer must.
-        if (LeaderEpochs.areCheckedBy(caller.software())
-                && (positions.factsOf(asked).isItsConsumersWord() || !last.isConfirmed())) {
-            leaderEpochs.put(asked, (int) positions.recoveryOf(asked));
-        }
+    private void setBack(TopicPartition asked, long committed, long kept) {
         if (kept < committed) {
             LOG.warn(
                     "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
@@ -273,12 +219,6 @@ final class DoubtedOffsets {
                     asked,
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-        }
-    }
-
-    private void onChecked(TopicPartition asked, LastRecoveries.Last last) {
-        if (last.number() > 0) {
-            checked.onChecked(group, asked, caller.connection().number(), last.number());
         }
     }
 

@@ -265,13 +265,9 @@ public final class FirstReads {
     }
 
     private void oweEnd(String group, TopicPartition partition, long end, Topic topic) {
-        TopicPartition behind = ReceiptTopics.partitionBehind(partition);
         TableNote.ofTopicRead(group, partition.topic()).ifPresent(note -> owed.put(note, 1L));
         owed.merge(TableNote.ofRunFrom(group, partition), end + 1, Math::min);
         owed.putIfAbsent(TableNote.ofRun(group, partition.topic()), (long) topic.partitionCount());
-        owed.putIfAbsent(
-                TableNote.ofRunAt(group, partition.topic(), topic.groupOf(behind.partition())),
-                app.recoveries().heardOf(behind.topic(), behind.partition()) + 1L);
     }
 
     private void onBegun(String group, List<Beginning> begun) {

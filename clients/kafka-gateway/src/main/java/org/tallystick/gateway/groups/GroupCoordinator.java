@@ -27,7 +27,6 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -199,12 +198,6 @@ public final class GroupCoordinator {
                         claim.confirmed().thenComposeAsync(_ -> movedGroups.noteMover(clientId, clusters), thread));
     }
 
-    /** Returns that answer. Call it before the answer is written, since a commit of its records may follow at once. */
-    public FetchResponseData noteServed(FetchResponseData answer) {
-        offsetStore.onServed(answer);
-        return answer;
-    }
-
     public FirstReads firstReads() {
         return firstReads;
     }
@@ -246,9 +239,6 @@ public final class GroupCoordinator {
                 sharedGroups.answerIfAsked(this::readings);
             }
             groups.values().forEach(this::watchForGrowth);
-            groups.values()
-                    .forEach(group -> group.recoveries.look(
-                            app.recoveries(), thread, () -> group.endGeneration(clock.nowMillis())));
         }
     }
 
@@ -440,9 +430,7 @@ public final class GroupCoordinator {
         }
         return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
                 .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
-                        ? app.client()
-                                .spanOfOffsets(partition)
-                                .thenApply(span -> span.start().nextOffset())
+                        ? app.numbers().start(partition)
                         : CompletableFuture.completedFuture(commit.offset()))
                 .thenApply(offset ->
                         offset < 0 ? Optional.empty() : Optional.of(new Bookmark(offset, null, commit.note())));
@@ -569,14 +557,7 @@ public final class GroupCoordinator {
         OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
         return offsets.bookmarks.isEmpty()
                 ? CompletableFuture.completedFuture(answer)
-                : offsetStore
-                        .commit(
-                                request,
-                                offsets.bookmarks,
-                                commits,
-                                caller,
-                                () -> activeGroup(request.groupId()).endGeneration(clock.nowMillis()))
-                        .thenApply(_ -> answer);
+                : offsetStore.commit(request.groupId(), offsets.bookmarks).thenApply(_ -> answer);
     }
 
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request, Caller caller) {
@@ -597,7 +578,7 @@ public final class GroupCoordinator {
                 .thenApplyAsync(
                         resumed -> {
                             if (caller.hasJoined()) {
-                                activeGroup(name).onResumed(partitions, resumed.premises());
+                                activeGroup(name).onResumed(partitions);
                             }
                             commitOrder.onTold(name, partitions, caller);
                             return resumed;

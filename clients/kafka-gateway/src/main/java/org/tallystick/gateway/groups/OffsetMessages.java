@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
@@ -34,27 +33,18 @@ import org.tallystick.ledger.roster.Names;
 final class OffsetMessages {
     private OffsetMessages() {}
 
-    /**
-     * @param offset may also be -2 for the start or -1 for none, which kafkajs commits
-     * @param leaderEpoch of the record before it. Negative if the consumer does not say
-     */
-    record Commit(long offset, String note, int leaderEpoch) {}
+    /** @param offset may also be -2 for the start or -1 for none, which kafkajs commits */
+    record Commit(long offset, String note) {}
 
     /**
-     * Where a consumer goes on, with the epochs by which it can notice a later loss.
+     * Where a consumer goes on, in Kafka's offsets.
      *
      * @param runStarts the ends at which its run has begun, if its setting is {@code latest}. They are not among the bookmarks
      * @param unstored the notes of its first start that have found no room
-     * @param premises of the offsets whose loss the consumer would not notice
      */
-    record Resumed(
-            Bookmarks bookmarks,
-            Map<TopicPartition, Bookmark> runStarts,
-            Map<TopicPartition, Integer> leaderEpochs,
-            Map<TableNote, Integer> unstored,
-            List<RecoveryWatch.Premise> premises) {
+    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Bookmark> runStarts, Map<TableNote, Integer> unstored) {
         Resumed with(Map<TopicPartition, Bookmark> starts) {
-            return new Resumed(bookmarks.with(starts), runStarts, leaderEpochs, unstored, premises);
+            return new Resumed(bookmarks.with(starts), runStarts, unstored);
         }
     }
 
@@ -71,9 +61,7 @@ final class OffsetMessages {
                     throw new InvalidRequestException("Partitions and offsets count from 0.");
                 }
                 Names.require(topic.name());
-                commits.put(
-                        new TopicPartition(topic.name(), commit.partitionIndex()),
-                        new Commit(offset, note, commit.committedLeaderEpoch()));
+                commits.put(new TopicPartition(topic.name(), commit.partitionIndex()), new Commit(offset, note));
             }
         }
         return commits;
@@ -134,9 +122,6 @@ final class OffsetMessages {
         var answer = new OffsetFetchResponsePartitions();
         return bookmark == null
                 ? answer.setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET).setMetadata("")
-                : answer.setCommittedOffset(bookmark.nextOffset())
-                        .setMetadata(bookmark.note())
-                        .setCommittedLeaderEpoch(resumed.leaderEpochs.getOrDefault(
-                                new TopicPartition(topic, index), RecordBatch.NO_PARTITION_LEADER_EPOCH));
+                : answer.setCommittedOffset(bookmark.nextOffset()).setMetadata(bookmark.note());
     }
 }

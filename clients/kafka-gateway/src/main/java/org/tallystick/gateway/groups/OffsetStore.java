@@ -4,8 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,9 +19,6 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.CopyNotes;
 import org.tallystick.client.GroupPositions;
@@ -36,16 +31,11 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.fetch.LeaderEpochs;
-import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
-import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.ledger.roster.Names;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
@@ -56,9 +46,7 @@ final class OffsetStore {
     private final GatewayApp app;
     private final Executor thread;
     private final List<TableWriter> tables;
-    private final LastRecoveries recoveries;
-    private final CheckedRecoveries checked = new CheckedRecoveries();
-    private final BareOffsets bareOffsets;
+    private final CommittedOffsets offsets;
     private final DeletedTopics deleted;
     private final SharedGroups sharedGroups;
 
@@ -69,8 +57,7 @@ final class OffsetStore {
         this.sharedGroups = sharedGroups;
         this.app = app;
         this.thread = thread;
-        this.recoveries = app.recoveries();
-        this.bareOffsets = new BareOffsets(app);
+        this.offsets = new CommittedOffsets(app);
         this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
@@ -114,8 +101,8 @@ final class OffsetStore {
 
     private CompletableFuture<Resumed> resolve(
             String group, GroupPositions positions, List<TopicPartition> partitions, Caller caller, long origin) {
-        var doubted = new DoubtedOffsets(
-                app, checked, topic -> CopyNotes.mayBeACopy(topic, this::has), group, positions, caller);
+        var doubted =
+                new DoubtedOffsets(app, topic -> CopyNotes.mayBeACopy(topic, this::has), group, positions, caller);
         if (partitions.isEmpty()) {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, origin));
         }
@@ -133,12 +120,7 @@ final class OffsetStore {
                                 .thenApply(table -> {
                                     var unstored = new HashMap<>(doubted.firstStarts());
                                     unstored.keySet().removeIf(note -> table.numberOf(note) > 0);
-                                    return new Resumed(
-                                            resumed.bookmarks(),
-                                            resumed.runStarts(),
-                                            resumed.leaderEpochs(),
-                                            unstored,
-                                            resumed.premises());
+                                    return new Resumed(resumed.bookmarks(), resumed.runStarts(), unstored);
                                 }),
                         thread);
     }
@@ -191,171 +173,22 @@ final class OffsetStore {
         tables.forEach(TableWriter::renewIfDue);
     }
 
-    /**
-     * @param bookmarks what is to be stored of those commits. An empty one clears its partition
-     * @param onLoss runs before the commit is refused because a recovery may have lost what its consumer had read
-     */
-    CompletableFuture<Void> commit(
-            OffsetCommitRequestData request,
-            Map<TopicPartition, Optional<Bookmark>> bookmarks,
-            Map<TopicPartition, Commit> commits,
-            Caller caller,
-            Runnable onLoss) {
-        String group = request.groupId();
-        boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
-        var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
-        CompletableFuture<GroupTable> table = tableOf(group).read();
-        var earlierRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
-        var setBacks = new ConcurrentHashMap<TopicPartition, Long>();
-        CompletableFuture<?> ready = Futures.forEach(
-                        commits.entrySet(),
-                        commit -> recoveries
-                                .of(ReceiptTopics.partitionBehind(commit.getKey()))
-                                .thenCompose(last -> {
-                                    lastRecoveries.put(commit.getKey(), last.number());
-                                    return CompletableFuture.allOf(
-                                            earlierRecoveryOf(request, commit, caller, table, last)
-                                                    .thenAccept(earlier -> earlier.ifPresent(
-                                                            number -> earlierRecoveries.put(commit.getKey(), number))),
-                                            isByAMember
-                                                    ? table.thenCompose(stored ->
-                                                            lookForALoss(group, commit, caller, stored, last, setBacks))
-                                                    : CompletableFuture.completedFuture(null));
-                                }))
-                .thenCompose(_ -> setBacks.isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : CompletableFuture.runAsync(onLoss, thread));
-        TableWriter.FactSource facts = (partition, stored, isSameOffset) -> {
-            int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
-            Integer earlier = earlierRecoveries.get(partition);
-            if (setBacks.isEmpty() && earlier != null) {
-                return new CommitFacts(earlier, stored.firstPartitionCount(), false);
-            }
-            Commit commit = setBacks.isEmpty() ? commits.get(partition) : null;
-            int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
-            // A higher one is of another cluster, whose offsets have been copied.
-            boolean hasEpoch = epoch >= 0 && epoch <= last;
-            return new CommitFacts(
-                    hasEpoch
-                            ? epoch
-                            : checked.recoveryOfCommit(group, partition, stored.recovery(), isSameOffset, last),
-                    stored.firstPartitionCount(),
-                    hasEpoch);
-        };
-        return change(
-                        group,
-                        ready,
-                        before -> setBacks.isEmpty()
-                                ? deleted.alsoClearing(bookmarks, before)
-                                : firstOffsets(setBacks, before),
-                        facts)
-                .thenRun(() -> {
-                    if (!setBacks.isEmpty()) {
-                        throw Errors.ILLEGAL_GENERATION.exception(
-                                "A recovery may have lost records that the group had read.");
-                    }
-                });
-    }
-
-    /** Any thread may call it. */
-    void onServed(FetchResponseData answer) {
-        bareOffsets.onServed(answer);
-    }
-
-    /** See {@link BareOffsets}. */
-    private CompletableFuture<OptionalInt> earlierRecoveryOf(
-            OffsetCommitRequestData request,
-            Map.Entry<TopicPartition, Commit> commit,
-            Caller caller,
-            CompletableFuture<GroupTable> table,
-            LastRecoveries.Last last) {
-        if (last.number() == 0 || commit.getValue().leaderEpoch() >= 0) {
-            return CompletableFuture.completedFuture(OptionalInt.empty());
-        }
-        String group = request.groupId();
-        TopicPartition partition = commit.getKey();
-        long connection = caller.connection().number();
-        boolean isByAConsumer = request.generationIdOrMemberEpoch() >= 0
-                || checked.readsLogOf(group, partition, connection, last.number());
-        return table.thenCompose(stored -> {
-            Bookmark bookmark = stored.get(group).byPartition().get(partition);
-            var before = isByAConsumer && bookmark != null
-                    ? new BareOffsets.LastCommit(
-                            bookmark.nextOffset(),
-                            stored.factsOf(group, partition).recovery())
-                    : null;
-            return bareOffsets.earlierRecoveryOf(
-                    group, partition, commit.getValue().offset(), connection, before, last);
+    /** @param bookmarks with Kafka's offsets. An empty one clears its partition */
+    CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks) {
+        var kafkas = new HashMap<TopicPartition, Long>();
+        var stored = new HashMap<TopicPartition, Optional<Bookmark>>();
+        bookmarks.forEach((partition, bookmark) -> {
+            bookmark.ifPresent(its -> kafkas.put(partition, its.nextOffset()));
+            stored.put(partition, bookmark.map(CommittedOffsets::inTheLog));
         });
-    }
-
-    /** All that a refused commit stores. A group without an offset could not be sent back. */
-    private static Map<TopicPartition, Optional<Bookmark>> firstOffsets(
-            Map<TopicPartition, Long> setBacks, Bookmarks before) {
-        return setBacks.entrySet().stream()
-                .filter(kept -> !before.byPartition().containsKey(kept.getKey()))
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey,
-                        kept -> Optional.of(new Bookmark(kept.getValue(), null, DoubtedOffsets.LOST_NOTE))));
-    }
-
-    /** Early releases of librdkafka know no {@link LeaderEpochs}, and an app that names a bare offset may have kept it from before a loss. */
-    private static boolean isCheckedByItsConsumer(Commit commit, ClientSoftware software) {
-        return LeaderEpochs.areCheckedBy(software) && commit.leaderEpoch() >= 0;
-    }
-
-    /**
-     * A member that has run through a loss goes on from an offset that it has in memory, past the new records below that.
-     *
-     * @param setBacks takes the offset at which it must go on, if it may have
-     */
-    private CompletableFuture<Void> lookForALoss(
-            String group,
-            Map.Entry<TopicPartition, Commit> commit,
-            Caller caller,
-            GroupTable table,
-            LastRecoveries.Last last,
-            Map<TopicPartition, Long> setBacks) {
-        TopicPartition partition = commit.getKey();
-        long connection = caller.connection().number();
-        if (last.number() == 0 || checked.readsLogOf(group, partition, connection, last.number())) {
-            return CompletableFuture.completedFuture(null);
-        }
-        Bookmark stored = table.get(group).byPartition().get(partition);
-        int recovery = stored == null
-                ? recoveryAtFirstStart(group, partition, table, last)
-                : table.factsOf(group, partition).recovery();
-        long offset = commit.getValue().offset();
-        long reached = Math.max(
-                stored == null ? startOfRun(group, partition, table).orElse(offset) : stored.nextOffset(),
-                isCheckedByItsConsumer(commit.getValue(), caller.software()) ? 0 : offset);
-        return recoveries
-                .keptUpTo(ReceiptTopics.partitionBehind(partition), reached, recovery, last.number())
-                .thenAccept(kept -> {
-                    if (kept >= reached) {
-                        checked.onChecked(group, partition, connection, last.number());
-                    } else {
-                        setBacks.put(partition, kept);
-                    }
-                });
-    }
-
-    /** The highest offset that a running consumer has had without the epoch of a record, if that is known. */
-    private static OptionalLong startOfRun(String group, TopicPartition partition, GroupTable table) {
-        long noted = table.numberOf(TableNote.ofRunFrom(group, partition));
-        if (noted > 0) {
-            return OptionalLong.of(noted - 1);
-        }
-        return table.numberOf(TableNote.ofRunFromARecord(group, partition.topic())) > 0
-                ? OptionalLong.of(0)
-                : OptionalLong.empty();
-    }
-
-    /** The last recovery may have lost the note too. */
-    private static int recoveryAtFirstStart(
-            String group, TopicPartition partition, GroupTable table, LastRecoveries.Last last) {
-        long noted = table.numberOf(TableNote.ofFirstStartAt(group, partition.topic(), last.group()));
-        return (noted == 0 ? last.number() : (int) noted) - 1;
+        CompletableFuture<TableWriter.FactSource> facts = tableOf(group)
+                .read()
+                .thenCompose(table -> offsets.factsOf(kafkas, new GroupPositions(group, table, GroupTable.EMPTY)));
+        return change(
+                group,
+                facts,
+                before -> deleted.alsoClearing(stored, before),
+                (partition, before) -> facts.resultNow().of(partition, before));
     }
 
     /** Clears all its offsets, and tells whether it had any. */
@@ -370,7 +203,7 @@ final class OffsetStore {
                                     .forEach(partition -> cleared.put(partition, Optional.empty()));
                             return cleared;
                         },
-                        (_, _, _) -> CommitFacts.NONE)
+                        (_, _) -> CommitFacts.NONE)
                 .thenCombine(
                         forConsumers(tableOf(group).clearNotesOf(group, TableNote.Kind.values())),
                         (_, _) -> !cleared.isEmpty());

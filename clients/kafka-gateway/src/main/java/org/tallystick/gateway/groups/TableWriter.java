@@ -11,7 +11,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
@@ -45,7 +44,7 @@ final class TableWriter {
 
     /** What to store beside one offset of a commit. */
     interface FactSource {
-        CommitFacts of(TopicPartition partition, CommitFacts stored, boolean isSameOffset);
+        CommitFacts of(TopicPartition partition, CommitFacts stored);
     }
 
     /** Takes the table as the changes before it have left it, and the certified time of its last write. It never fails. */
@@ -314,14 +313,8 @@ final class TableWriter {
         var before = new GroupPositions(commit.group, table, savedNatively);
         Bookmarks stored = before.bookmarks();
         Map<TopicPartition, Optional<Bookmark>> changes = commit.changes.apply(stored);
-        Predicate<TopicPartition> isSameOffset = partition -> Optional.ofNullable(
-                        stored.byPartition().get(partition))
-                .map(Bookmark::nextOffset)
-                .equals(changes.getOrDefault(partition, Optional.empty()).map(Bookmark::nextOffset));
         Optional<GroupTable> after = before.afterCommit(
-                changes,
-                partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)),
-                timeMillis);
+                changes, partition -> commit.facts.of(partition, before.factsOf(partition)), timeMillis);
         return after.map(changed -> changed.withoutNotes(changes.keySet().stream()
                         .filter(partition -> !stored.byPartition().containsKey(partition))
                         .map(partition -> TableNote.ofRunFrom(commit.group, partition))))

@@ -245,7 +245,7 @@ public final class ProduceHandler {
             int count = batch.contents().size();
             CompletableFuture<OptionalLong> base = Futures.attempt(() -> publish(topic, index, batch, call, answered))
                     .whenComplete((_, _) -> intake.release(bytes))
-                    .thenApply(logged -> baseOffsetOf(logged, count));
+                    .thenCompose(logged -> baseOffsetOf(logged, count));
             // P4: any other producer's retry could be logged as well, so it is given all of its time.
             return batch.isIdempotent() && batch.sender() != ClientSoftware.UNNAMED
                     ? waits.unlessSilent(
@@ -411,12 +411,19 @@ public final class ProduceHandler {
 
     /**
      * Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between, and records
-     * that have been trimmed have no receipts.
+     * that have been trimmed have no receipts. The batch is logged even if its offset cannot be told.
      */
-    private static OptionalLong baseOffsetOf(List<Receipt> receipts, int count) {
-        return receipts.size() == count
-                        && receipts.getLast().offset() == receipts.getFirst().offset() + count - 1
-                ? OptionalLong.of(receipts.getFirst().offset())
-                : OptionalLong.empty();
+    private CompletableFuture<OptionalLong> baseOffsetOf(List<Receipt> receipts, int count) {
+        if (receipts.size() != count) {
+            return CompletableFuture.completedFuture(OptionalLong.empty());
+        }
+        Receipt first = receipts.getFirst();
+        Receipt last = receipts.getLast();
+        return app.numbers()
+                .ofRecord(first)
+                .thenCombine(
+                        app.numbers().ofRecord(last),
+                        (base, end) -> end == base + count - 1 ? OptionalLong.of(base) : OptionalLong.empty())
+                .exceptionally(_ -> OptionalLong.empty());
     }
 }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.KafkaNumbers;
 import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
@@ -41,6 +42,7 @@ public final class GatewayApp {
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
     private final KnownTopics topics;
+    private final KafkaNumbers numbers;
     private final LastRecoveries recoveries = new LastRecoveries(this);
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
@@ -61,6 +63,7 @@ public final class GatewayApp {
         this.member = member;
         this.id = id;
         this.topics = new KnownTopics(client);
+        this.numbers = new KafkaNumbers(client);
     }
 
     public TallyClient client() {
@@ -137,6 +140,10 @@ public final class GatewayApp {
             }
             return found;
         });
+    }
+
+    public KafkaNumbers numbers() {
+        return numbers;
     }
 
     public LastRecoveries recoveries() {

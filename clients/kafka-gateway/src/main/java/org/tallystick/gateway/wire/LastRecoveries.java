@@ -3,9 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.TopicPartition;
@@ -39,50 +37,23 @@ public final class LastRecoveries {
 
     /** It fails only as {@link GatewayApp#partition} does. */
     public CompletableFuture<Last> of(TopicPartition partition) {
-        return of(partition, its -> its.isAnsweredInTime);
-    }
-
-    /** Like {@link #of}, but it asks once more if need be, since the first question may be as old as the outage. */
-    public CompletableFuture<Last> afterAnOutageOf(TopicPartition partition, Executor thread) {
-        return of(partition)
-                .thenCompose(first -> first.isConfirmed
-                        ? CompletableFuture.completedFuture(first)
-                        : CompletableFuture.completedFuture(partition)
-                                .thenComposeAsync(
-                                        this::of,
-                                        CompletableFuture.delayedExecutor(FRESH_NANOS, TimeUnit.NANOSECONDS, thread)));
-    }
-
-    /** Like {@link #of}, but it waits for as long as the question lasts. */
-    public CompletableFuture<Last> awaitOf(TopicPartition partition) {
-        return of(partition, its -> its.asking);
-    }
-
-    private CompletableFuture<Last> of(TopicPartition partition, Function<OfGroup, CompletableFuture<Boolean>> answer) {
         return app.partition(partition.topic(), partition.partition(), Right.READ)
                 .thenCompose(_ -> app.topic(partition.topic()))
                 .thenCompose(topic -> {
                     synchronized (this) {
                         OfGroup its = askIfDue(topic, partition.partition());
-                        return answer.apply(its)
-                                .thenApply(isConfirmed ->
-                                        new Last(topic.groupOf(partition.partition()), numberOf(its), isConfirmed));
+                        return its.isAnsweredInTime.thenApply(isConfirmed ->
+                                new Last(topic.groupOf(partition.partition()), numberOf(its), isConfirmed));
                     }
                 });
     }
 
     /** The last that it has heard of, without waiting. It asks again if that is due, so a caller who repeats this learns of a later one. */
-    public synchronized int lookUp(Topic topic, int index) {
-        return askIfDue(topic, index).heardOf;
-    }
-
-    /** The last that it has heard of. It asks nobody. */
-    public synchronized int heardOf(String topic, int index) {
-        Topic known = app.topics().get(topic);
-        OfGroup its = known == null || index < 0 || index >= known.partitionCount()
-                ? null
-                : byGroup.get(known.groupOf(index));
-        return its == null ? 0 : its.heardOf;
+    public synchronized int lookUp(TopicPartition partition) {
+        Topic topic = app.topics().get(partition.topic());
+        return topic == null || partition.partition() >= topic.partitionCount()
+                ? 0
+                : askIfDue(topic, partition.partition()).heardOf;
     }
 
     private OfGroup askIfDue(Topic topic, int index) {

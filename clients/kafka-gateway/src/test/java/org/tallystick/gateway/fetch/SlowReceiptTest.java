@@ -17,7 +17,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.roster.AppId;
 
@@ -80,7 +79,6 @@ class SlowReceiptTest {
                                 new FetchPartition().setPartition(index).setPartitionMaxBytes(MAX_BYTES))
                         .toList());
         return handler.answer(
-                new FetchRequest(new FetchRequestData().setMaxBytes(MAX_BYTES).setTopics(List.of(topic)), (short) 12),
-                ClientSoftware.JAVA);
+                new FetchRequest(new FetchRequestData().setMaxBytes(MAX_BYTES).setTopics(List.of(topic)), (short) 12));
     }
 }

@@ -23,7 +23,7 @@ class CommitOrderTest {
     private boolean admits(String consumer, int partition, Caller caller, long offset) {
         var request = new OffsetCommitRequestData().setGroupId("billing").setMemberId(consumer);
         try {
-            order.admit(request, Map.of(new TopicPartition("orders", partition), new Commit(offset, "", -1)), caller);
+            order.admit(request, Map.of(new TopicPartition("orders", partition), new Commit(offset, "")), caller);
             return true;
         } catch (RetriableException e) {
             return false;

@@ -3,6 +3,7 @@ package org.tallystick.acceptance.kafka;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tallystick.acceptance.kafka.RawKafkaClient.afterARecovery;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -66,7 +66,7 @@ class GatewayAfterALossTest {
 
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 assertThat(produceUntilItIsAnswered(topic, RawKafkaClient.newProducerId(port), "new"))
-                        .isEqualTo("1");
+                        .isEqualTo(afterARecovery(1));
             }
             try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
                 assertThat(GatewayRig.log(reader, topic)).map(Message::text).containsExactly("kept", "new");
@@ -173,20 +173,18 @@ class GatewayAfterALossTest {
                 long newProducer = RawKafkaClient.newProducerId(port);
                 softly.assertThat(send(read, newProducer, 0, 0, "new"))
                         .as("a new producer")
-                        .isEqualTo("1");
-                softly.assertThat(send(retried, 1, 0, 1, "lost")).as("a retry").isEqualTo("1");
-                softly.assertThat(send(plain, NOT_IDEMPOTENT, 0, 0, "new")).isEqualTo("1");
+                        .isEqualTo(afterARecovery(1));
+                softly.assertThat(send(retried, 1, 0, 1, "lost")).as("a retry").isEqualTo(afterARecovery(1));
+                softly.assertThat(send(plain, NOT_IDEMPOTENT, 0, 0, "new")).isEqualTo(afterARecovery(1));
                 softly.assertThat(send(continued, 1, 0, 2, "next"))
                         .as("a batch that follows a lost one")
                         .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
                 softly.assertThat(send(continued, 1, 1, 0, "next"))
                         .as("renumbered")
-                        .isEqualTo("1");
+                        .isEqualTo(afterARecovery(1));
                 softly.assertAll();
 
-                assertThat(send(read, newProducer, 0, 1, "newer")).isEqualTo("2");
-                assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).isInstanceOf(LogTruncationException.class);
-                consumer.seek(partition, 1);
+                assertThat(send(read, newProducer, 0, 1, "newer")).isEqualTo(afterARecovery(2));
                 assertThat(GatewayRig.poll(consumer, 2))
                         .map(ConsumerRecord::value)
                         .containsExactly("new", "newer");

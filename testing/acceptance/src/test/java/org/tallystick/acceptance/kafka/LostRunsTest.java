@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.ALL;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.backUp;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.restoreAndRecover;
+import static org.tallystick.acceptance.kafka.RawKafkaClient.afterARecovery;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -242,12 +243,12 @@ class LostRunsTest {
             restoreAndRecover(gatewayRig);
             String other = gatewayRig.topic(1);
             assertThat(produceAs(RawKafkaClient.newProducerId(port), other, 0, "shows the recovery"))
-                    .isEqualTo("0");
+                    .isEqualTo(afterARecovery(0));
 
-            assertThat(produceAs(1, topic, 1, "after")).isEqualTo("1");
+            assertThat(produceAs(1, topic, 1, "after")).isEqualTo(afterARecovery(1));
             assertThat(produceAs(RawKafkaClient.newProducerId(port), topic, 0, "takes its ID"))
-                    .isEqualTo("2");
-            assertThat(produceAs(1, topic, 2, "under a new run")).isEqualTo("3");
+                    .isEqualTo(afterARecovery(2));
+            assertThat(produceAs(1, topic, 2, "under a new run")).isEqualTo(afterARecovery(3));
         }
     }
 

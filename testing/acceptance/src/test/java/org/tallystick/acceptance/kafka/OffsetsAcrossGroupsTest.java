@@ -15,21 +15,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +43,6 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.node.local.Founding;
@@ -57,6 +54,9 @@ import org.tallystick.node.local.LocalNode;
 @SuppressWarnings("NullAway.Init")
 class OffsetsAcrossGroupsTest {
     private static final String TOPIC = "orders";
+
+    /** What Kafka's offsets have added from the first recovery on. */
+    private static final long JUMP = 1L << 48;
 
     private GatewayRig rig;
 
@@ -84,7 +84,7 @@ class OffsetsAcrossGroupsTest {
         publish(12);
         rig.killAndRestartGateway();
         commit("ahead", 10);
-        commit("later", 10);
+        commit("later", JUMP + 10);
 
         assertThat(rig.client.lags(Duration.ofHours(1)))
                 .map(lag -> lag.group() + " " + lag.messages().orElse(-1))
@@ -98,9 +98,9 @@ class OffsetsAcrossGroupsTest {
                 .hasMessageContaining("a recovery has lost");
         assertThat(List.of("ahead", "behind", "later"))
                 .map(group -> resumed(group, 0))
-                .containsExactly(5L, 3L, 10L);
-        commit("ahead", 10);
-        assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(10);
+                .containsExactly(5L, 3L, JUMP + 10);
+        commit("ahead", JUMP + 10);
+        assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(JUMP + 10);
     }
 
     @Test
@@ -126,7 +126,7 @@ class OffsetsAcrossGroupsTest {
             publish(12);
             afterTheLoss.run();
 
-            assertThat(GatewayRig.poll(consumer, 1).getFirst().offset()).isEqualTo(5);
+            assertThat(GatewayRig.poll(consumer, 1).getFirst().offset()).isEqualTo(JUMP + 5);
         }
     }
 
@@ -147,7 +147,7 @@ class OffsetsAcrossGroupsTest {
             publish(2);
             rig.killAndRestartGateway();
 
-            assertThat(GatewayRig.poll(idle, 1).getFirst().offset()).isEqualTo(5);
+            assertThat(GatewayRig.poll(idle, 1).getFirst().offset()).isEqualTo(JUMP + 5);
             publish(10);
             late.commitSync(Map.of(partition, new OffsetAndMetadata(10, Optional.of(0), "")), GatewayRig.PATIENCE);
             assertThat(resumed("late", 0)).isEqualTo(5);
@@ -155,7 +155,6 @@ class OffsetsAcrossGroupsTest {
     }
 
     /** Like kafkajs, aiokafka and kafka-python, this client checks no leader epoch. */
-    @KnownBug("NEW-GATEWAY-1")
     @Test
     void norDoesOneThatKnowsNoEpochs() throws IOException {
         createTopicIn(1);
@@ -166,7 +165,7 @@ class OffsetsAcrossGroupsTest {
         BackupsOfGroupOne.restoreAndRecover(rig);
         publish(12);
 
-        assertThat(fetchWithoutEpochs(10).errorCode()).isNotZero();
+        assertThat(firstOffsetFrom(10)).isEqualTo(JUMP + 5);
     }
 
     @Test
@@ -177,38 +176,18 @@ class OffsetsAcrossGroupsTest {
         publish(5);
         commit("billing", 10);
         List<LocalNode> down = nodesOfGroup(1);
-        try (var member = new RawKafkaClient(rig.port)) {
-            down.forEach(LocalNode::kill);
-            GatewayRig.until(
-                    "the last word of a quorum was too old to go by",
-                    () -> offsetForANonMember() == Errors.NOT_COORDINATOR);
-            HeartbeatRequestData beat = join(member, "billing");
-            assertThat(offsetFor(member))
-                    .as("a member, whose other partitions must not wait")
-                    .isEqualTo(10);
-            down.forEach(LocalNode::start);
-            BackupsOfGroupOne.restoreAndRecover(rig);
+        down.forEach(LocalNode::kill);
+        rig.killAndRestartGateway();
+        GatewayRig.until("it had an answer", () -> offsetForANonMember() instanceof Long);
+        assertThat(offsetForANonMember())
+                .as("while its other partitions must not wait")
+                .isEqualTo(10L);
+        down.forEach(LocalNode::start);
+        BackupsOfGroupOne.restoreAndRecover(rig);
+        publish(12);
 
-            GatewayRig.until(
-                    "the member was told to ask again",
-                    () -> ask(member, beat).errorCounts().containsKey(Errors.ILLEGAL_GENERATION));
-            GatewayRig.until("the other had an answer", () -> offsetForANonMember() instanceof Integer);
-            assertThat(List.of(offsetFor(member), offsetForANonMember())).containsOnly(5);
-        }
-    }
-
-    private static HeartbeatRequestData join(RawKafkaClient client, String group) {
-        var join = new JoinGroupRequestData()
-                .setGroupId(group)
-                .setProtocolType("consumer")
-                .setSessionTimeoutMs(400_000)
-                .setRebalanceTimeoutMs(400_000);
-        join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
-        var joined = ((JoinGroupResponse) ask(client, join)).data();
-        return new HeartbeatRequestData()
-                .setGroupId(group)
-                .setMemberId(joined.memberId())
-                .setGenerationId(joined.generationId());
+        assertThat(firstOffsetFrom(10)).isEqualTo(JUMP + 5);
+        GatewayRig.until("the group was set back", () -> offsetForANonMember().equals(5L));
     }
 
     private Object offsetForANonMember() {
@@ -230,7 +209,7 @@ class OffsetsAcrossGroupsTest {
                 .data();
         return answer.errorCode() != 0
                 ? Errors.forCode(answer.errorCode())
-                : (int) answer.topics().getFirst().partitions().getFirst().committedOffset();
+                : (Object) answer.topics().getFirst().partitions().getFirst().committedOffset();
     }
 
     private static AbstractResponse ask(RawKafkaClient client, ApiMessage request) {
@@ -242,6 +221,14 @@ class OffsetsAcrossGroupsTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private long firstOffsetFrom(long offset) throws IOException {
+        return FetchResponse.recordsOrFail(fetchWithoutEpochs(offset))
+                .records()
+                .iterator()
+                .next()
+                .offset();
     }
 
     private PartitionData fetchWithoutEpochs(long offset) throws IOException {
@@ -313,13 +300,12 @@ class OffsetsAcrossGroupsTest {
                         .map(OffsetAndMetadata::offset)
                         .containsExactly(5L);
             }
-            // A seek takes the epoch away by which it would notice the loss itself.
             consumer.seek(new TopicPartition(TOPIC, 0), 10);
             var offsets = new TreeSet<Long>();
             for (int polls = 0; polls < 120 && offsets.size() < 12; polls++) {
                 consumer.poll(Duration.ofSeconds(1)).forEach(record -> offsets.add(record.offset()));
             }
-            assertThat(offsets).hasSize(12).startsWith(5L);
+            assertThat(offsets).hasSize(12).startsWith(JUMP + 5);
         }
     }
 
@@ -347,7 +333,7 @@ class OffsetsAcrossGroupsTest {
             GatewayRig.until("it had the first new record", () -> {
                 consumer.commitAsync();
                 return consumer.poll(Duration.ofSeconds(1)).records(new TopicPartition(TOPIC, 0)).stream()
-                        .anyMatch(record -> record.offset() == 5);
+                        .anyMatch(record -> record.offset() == JUMP + 5);
             });
         }
     }
@@ -367,9 +353,8 @@ class OffsetsAcrossGroupsTest {
             publish(12);
 
             GatewayRig.until("the gateway knew of the loss", () -> resumed("witness", 0) == 5);
-            assertThatThrownBy(() -> consumer.commitSync(
-                            Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE))
-                    .isInstanceOf(CommitFailedException.class);
+            consumer.commitSync(Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
+            assertThat(GatewayRig.poll(consumer, 12)).hasSize(12).first().returns(JUMP + 5, ConsumerRecord::offset);
         }
 
         GatewayRig.until("the group stood where the loss begins", () -> resumed("running", 0) == 5);
@@ -378,7 +363,7 @@ class OffsetsAcrossGroupsTest {
     @Test
     void norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain() throws IOException {
         loseWhatBillingHadRead();
-        askAndCommitTen();
+        askAndCommit(10);
         publish(12);
 
         assertThat(resumed("billing", 0)).isEqualTo(5);
@@ -388,16 +373,15 @@ class OffsetsAcrossGroupsTest {
     void norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead() throws IOException {
         loseWhatBillingHadRead();
         publish(12);
-        askAndCommitTen();
+        askAndCommit(10);
 
         assertThat(resumed("billing", 0)).isEqualTo(5);
-        readAndCommitTen(5);
-        assertThat(resumed("billing", 0)).isEqualTo(10);
+        readAndCommit(5, JUMP + 10);
+        assertThat(resumed("billing", 0)).isEqualTo(JUMP + 10);
     }
 
-    /** Its client fetches ahead, so it sends what one sends whose app has had five. Another reader makes sure that all are served. */
+    /** Its client fetches ahead of its app. Another reader makes sure that all are served. */
     @Test
-    @KnownBug("CONN-1001")
     void norFromAMemberWhoseAppHasHadOnlyOneOfThem() throws IOException {
         loseWhatBillingHadRead();
         publish(12);
@@ -405,9 +389,9 @@ class OffsetsAcrossGroupsTest {
             other.assign(List.of(new TopicPartition(TOPIC, 0)));
             GatewayRig.poll(other, 17);
         }
-        readAndCommitTen(1);
+        readAndCommit(1, 10);
 
-        assertThat(resumed("billing", 0)).isLessThanOrEqualTo(6);
+        assertThat(resumed("billing", 0)).isEqualTo(5);
     }
 
     @Test
@@ -419,9 +403,9 @@ class OffsetsAcrossGroupsTest {
         BackupsOfGroupOne.restoreAndRecover(rig);
         publish(12);
         rig.killAndRestartGateway();
-        askAndCommitTen();
+        askAndCommit(JUMP + 10);
 
-        assertThat(resumed("billing", 0)).isEqualTo(10);
+        assertThat(resumed("billing", 0)).isEqualTo(JUMP + 10);
     }
 
     private void loseWhatBillingHadRead() throws IOException {
@@ -434,19 +418,20 @@ class OffsetsAcrossGroupsTest {
         GatewayRig.until("the gateway knew of the loss", () -> resumed("billing", 0) == 5);
     }
 
-    private void askAndCommitTen() {
+    private void askAndCommit(long offset) {
         var partition = new TopicPartition(TOPIC, 0);
         try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false")) {
             consumer.committed(Set.of(partition), GatewayRig.PATIENCE);
-            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offset)), GatewayRig.PATIENCE);
         }
     }
 
-    private void readAndCommitTen(int records) {
+    private void readAndCommit(int records, long offset) {
         try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false", "max.poll.records=1")) {
             consumer.subscribe(List.of(TOPIC));
             GatewayRig.poll(consumer, records);
-            consumer.commitSync(Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
+            consumer.commitSync(
+                    Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)), GatewayRig.PATIENCE);
         }
     }
 
@@ -478,7 +463,7 @@ class OffsetsAcrossGroupsTest {
             GatewayRig.until(
                     "it had the new record",
                     () -> consumer.poll(Duration.ofMillis(200)).records(new TopicPartition(TOPIC, 0)).stream()
-                            .anyMatch(record -> record.leaderEpoch().equals(Optional.of(1))));
+                            .anyMatch(record -> record.offset() >= JUMP));
             consumer.commitSync(GatewayRig.PATIENCE);
 
             assertThat(resumed("running", 0)).isEqualTo(consumer.position(new TopicPartition(TOPIC, 0)));

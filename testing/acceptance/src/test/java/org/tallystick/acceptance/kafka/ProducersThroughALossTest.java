@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.acceptance.kafka.RawKafkaClient.afterARecovery;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ class ProducersThroughALossTest {
             BackupsOfGroupOne.restoreAndRecover(rig);
 
             assertThat(send(client, 2, 0, 1, "failed")).isEqualTo("UNKNOWN_SERVER_ERROR");
-            assertThat(send(client, 2, 1, 0, "new")).isEqualTo("0");
+            assertThat(send(client, 2, 1, 0, "new")).isEqualTo(afterARecovery(0));
             unanswered.send(new ProducerRecord<>("readings", "new"));
             GatewayRig.until(
                     "it was logged or dropped",

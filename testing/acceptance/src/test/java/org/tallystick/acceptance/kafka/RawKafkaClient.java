@@ -262,6 +262,11 @@ final class RawKafkaClient implements AutoCloseable {
                 .toList();
     }
 
+    /** The outcome of a batch that is logged at this offset after the first recovery. */
+    static String afterARecovery(long offset) {
+        return Long.toString((1L << 48) + offset);
+    }
+
     /** Whether the gateway has neither answered nor hung up. */
     boolean isQuiet() {
         try {

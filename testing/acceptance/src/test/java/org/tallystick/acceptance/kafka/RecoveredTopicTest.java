@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.ALL;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.backUp;
 import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.restoreAndRecover;
+import static org.tallystick.acceptance.kafka.RawKafkaClient.afterARecovery;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +119,7 @@ class RecoveredTopicTest {
         startGateway();
 
         assertThat(produce(1, 0, 0, "kept")).isEqualTo("0");
-        assertThat(produce(1, 0, 1, "next")).isEqualTo("4");
+        assertThat(produce(1, 0, 1, "next")).isEqualTo(afterARecovery(4));
         assertThat(produce(2, 0, 0, "lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(2, 1, 0, "lost run")).as("renumbered").isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(3, 0, 0, "cut anew", "lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
@@ -163,7 +164,7 @@ class RecoveredTopicTest {
         startGateway();
 
         assertThat(produce(2, 0, 1, "c")).isEqualTo("2");
-        assertThat(produce(2, 0, 2, "d")).isEqualTo("3");
+        assertThat(produce(2, 0, 2, "d")).isEqualTo(afterARecovery(3));
         List<Message> log = rig.log("orders");
         assertThat(log).map(Message::text).containsExactly("a", "b", "c", "d");
         assertThat(log).map(Message::publisher).containsOnly(log.getFirst().publisher());
@@ -181,7 +182,7 @@ class RecoveredTopicTest {
         startGateway("--producer-idle 60");
 
         assertThat(produce(1, 0, 0, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
-        assertThat(produce(2, 0, 0, "b")).isEqualTo("1");
+        assertThat(produce(2, 0, 0, "b")).isEqualTo(afterARecovery(1));
     }
 
     @Test
@@ -202,7 +203,7 @@ class RecoveredTopicTest {
         logUnderALostRun("a", 7, System.currentTimeMillis() + 600_000);
         restoreAndRecover(rig, 1);
         startGateway();
-        assertThat(produce(1, 0, 0, "a")).isEqualTo("0");
+        assertThat(produce(1, 0, 0, "a")).isEqualTo(afterARecovery(0));
 
         gateway.close();
         for (int member : ALL) {
@@ -231,7 +232,7 @@ class RecoveredTopicTest {
             assertThat(asked.tryAcquire(3, GatewayRig.PATIENCE.toSeconds(), TimeUnit.SECONDS))
                     .isTrue();
 
-            assertThat(produce(1, 0, 0, "free")).isEqualTo("0");
+            assertThat(produce(1, 0, 0, "free")).isEqualTo(afterARecovery(0));
             assertThat(held).isNotDone();
             allowed.set(1);
             assertThat(held.join().offset()).isEqualTo(1);
@@ -271,7 +272,7 @@ class RecoveredTopicTest {
         startGateway();
 
         assertThat(produceWithAKey(8, 0, "b", System.currentTimeMillis())).isEqualTo("UNKNOWN_SERVER_ERROR");
-        assertThat(produceWithAKey(7, 1, "c", 2)).isEqualTo("2");
+        assertThat(produceWithAKey(7, 1, "c", 2)).isEqualTo(afterARecovery(2));
         assertThat(rig.log("orders")).map(Message::text).containsExactly("a", "b", "c");
     }
 
@@ -288,7 +289,7 @@ class RecoveredTopicTest {
             client.setClientId("aiokafka-producer-1");
             assertThat(client.produceUntilSettled(
                             "orders", 0, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "new")))
-                    .isEqualTo("1");
+                    .isEqualTo(afterARecovery(1));
             assertThat(client.produceUntilSettled(
                             "orders", 0, RawKafkaClient.records(Compression.NONE, 2, 0, 0, "lost run")))
                     .isEqualTo("UNKNOWN_SERVER_ERROR");

@@ -69,7 +69,8 @@ public final class MessageIterator {
             }
             if (offset++ >= fromOffset) {
                 var after = new Position(name, offset, head, viewAtHeight.applyAsLong(batch.height()));
-                return new Message(after, slice, index, roster, batch.epoch(), records.get(index), source);
+                return new Message(
+                        after, slice, index, roster, batch.epoch(), batch.level(), records.get(index), source);
             }
         }
         return null;

@@ -59,6 +59,12 @@ public final class ProvenCheckpoint implements Inquiry {
                 : ChainHead.at(newest.batch().header());
     }
 
+    /** That of the checkpoint's own batch, or 0 if there is none. */
+    public int level() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null ? 0 : newest.batch().header().level();
+    }
+
     /** After the checkpoint's own batch. */
     public Position positionIn(TopicPartition name) {
         return after(name, head());

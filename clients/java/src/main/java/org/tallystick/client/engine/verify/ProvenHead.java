@@ -41,6 +41,12 @@ public final class ProvenHead implements Inquiry {
         return Position.after(name, head(), newest == null ? 0 : newest.view());
     }
 
+    /** That of the head's batch, or 0 if no member has proved one. */
+    public int level() {
+        CertifiedHeader newest = newest();
+        return newest == null ? 0 : newest.header().level();
+    }
+
     public boolean isCheckpoint() {
         CertifiedHeader newest = newest();
         return newest != null && newest.header().recordCount() == 0;

@@ -30,7 +30,7 @@ public final class VerifiedRange {
     }
 
     /** That of its certificate, or of the anchor on which that rests. */
-    long view() {
+    public long view() {
         return view;
     }
 
