@@ -10,7 +10,7 @@ Seventeen cases left, and NEW-KAFKA-93 did not. No fix was found, and the produc
 ## What the client brings about
 
 `tools/kafka-contract kafka` and `tools/kafka-contract gateway` play these. They ran on Apache Kafka 4.4.0, and on a gateway of commit 073fec630 with four members, on eight cores of a crowded machine.
-The clients were kafkajs 2.2.4, librdkafka 2.3.0, kafka-python 2.3.0 and MirrorMaker 4.4.0. Each cell is one run. Kafka's column came out the same in a second run, but for the two rows of a cut and of sends that are not awaited, whose stories were changed. "Lost" means acknowledged and not in the log.
+The clients were kafkajs 2.2.4, librdkafka 2.3.0, kafka-python 2.3.0 and MirrorMaker 4.4.0. Each cell is one run. Kafka's column came out the same in a second run, but for the two rows of a cut and of sends that are not awaited, whose stories were changed. So did the gateway's, on the commit that added this page. "Lost" means acknowledged and not in the log.
 
 | Case | Story | Kafka | The gateway |
 |---|---|---|---|
@@ -42,7 +42,7 @@ Two earlier tries put a relay before the controller, and Kafka gave the true cou
 The old count is a stale answer of the kind that P5 allows, and needs more than f members out of the gateway's reach. No record is logged by that gateway meanwhile. What then misplaces the key is the client, which keeps the partition after it has been told the true count.
 To withhold the count stops readers, against P5, and [holding the records back](bugs/bug-gw-203.md) moves none of them.
 
-**CONN-1401.** The group has stored nothing at Kafka, so there is nothing to move. The gateway had a rule that took a group for moved once any tool had described it. That was a guess, which sent a new group through the whole history. The guide now has the operator reset such a group's offsets, which is a fact.
+**CONN-1401.** The group has stored nothing at Kafka, so there is nothing to move. The gateway had a rule that took a group for moved once any tool had described it. That was a guess, which sent a new group through the whole history. The guide now has the operator reset such a group's offsets, which is a fact. After that command of Kafka's own tool, a group with `latest` got all 10 earlier records.
 
 **CONN-1606.** Kafka can prevent it with transactions, if MirrorMaker is set up for those. The gateway refuses them aloud, so no app believes that it has them. On MirrorMaker's default, both brokers log the copies again.
 
