@@ -63,6 +63,7 @@ export interface Overview {
   halt: string | null;
   isCutOff: boolean;
   noneToSpare: string | null;
+  slowVoters: number;
   governanceHeight: number;
   cases: number;
   members: Peer[];

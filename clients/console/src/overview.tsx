@@ -32,7 +32,8 @@ function Figure(props: { name: string; value: string; note: string; tone?: Tone 
 function Figures({ live }: { live: Live }) {
   const { members, quorum, counters, leadership } = live;
   const voters = members.filter((member) => member.isVoting).length;
-  const spare = voters - quorum;
+  const lacksAQuorum = voters < quorum;
+  const spare = live.noneToSpare ? 0 : voters - live.slowVoters - quorum;
   const sum = (seconds: Second[], of: (second: Second) => number) => seconds.reduce((sum, it) => sum + of(it), 0);
   const latest = live.seconds.slice(-3);
   const timed = latest.findLast((second) => second.batchP99Millis !== null);
@@ -45,8 +46,8 @@ function Figures({ live }: { live: Live }) {
       <Figure
         name="Members voting"
         value={`${voters} of ${members.length}`}
-        note={spare < 0 ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
-        tone={spare < 0 || isStopped ? "bad" : voters < members.length ? "warn" : "good"}
+        note={lacksAQuorum ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
+        tone={lacksAQuorum || isStopped ? "bad" : voters - live.slowVoters < members.length ? "warn" : "good"}
       />
       <Figure
         name="Messages a second"
