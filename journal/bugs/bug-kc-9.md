@@ -1,4 +1,4 @@
-# KC-9: a former member, or a revoked app, could open later messages (open for apps)
+# KC-9: a former member, or a revoked app, could open later messages
 
 **Found by** a model that read the documents for known bugs.
 
@@ -12,7 +12,7 @@
 
 **Cost.** Replacing a member stops the encrypted topics that it read until their owners act, and ends publishing to its own.
 
-**What remains.** A revoked or unlisted app that holds its member's secret can open later messages with a liar's help, until the member changes its authority key. The secret follows from that key, and nodes take one announcement for each. `tally credential revoke` says so.
+**The same for apps.** A revoked or unlisted app held its member's secret, and could open later messages with a liar's help. Three attempts failed, and the fourth is [keys-from-the-readers-nodes.md](../keys-from-the-readers-nodes.md).
 
 **An attempt that failed.** The rule for leavers was extended to apps. The key registry noted each revocation of a key that may have leaked, until that member announced a new secret. Publishers sealed nothing under a key that was wrapped for such a member, or under a list that names single apps.
 Nothing leaked then, and 27 other tests of `EncryptedTopicTest` passed. But both marked tests still failed, now with `NO_KEY`: the listed apps got nothing either.
@@ -57,7 +57,8 @@ So the leak ended and no rival's publisher waited. The unmarked tests of `Encryp
 - An owner cannot derive a key that a reader has handed out. So `tally topic readers` could no longer bring back every key that a recovery has lost, and acknowledged messages would stay sealed. That was found by reading.
 - It did nothing for an unlisted app.
 
-**What is left to try.** No fix has been shown to be impossible. The third attempt, with the second one's tree for new profiles, would be smaller. It would still need a way to bring lost keys back, and a command that names the apps which it cannot reach.
-An app that is neither recorded nor ever connected has no secret but the one that the revoked app has too, so a fix must give up such profiles, or reading from any one member. In the latter case each member's own node could hand the keys to its apps.
+**What the three had in common.** Each wrapped keys for apps in the governance log. But an app that is neither recorded nor ever connected has no secret except the one that the revoked app has too. So somebody who is online must tell the two apart.
 
-**Marked tests.** `EncryptedTopicTest#aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn` and `#anAppThatIsNoLongerListedOpensNoLaterMessage`.
+**Fix for apps.** Profiles hold a pass and no secret. The readers' nodes hand out a chain of keys, which each revocation moves on.
+
+**Tests for apps.** `HandedKeysTest`, `RevokedAppsKeysTest` on real processes, and the two that were marked: `EncryptedTopicTest#aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn` and `#anAppThatIsNoLongerListedOpensNoLaterMessage`.

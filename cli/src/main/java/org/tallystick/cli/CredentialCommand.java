@@ -20,6 +20,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Names;
@@ -61,8 +62,8 @@ final class CredentialCommand {
                     Path out,
             @Option(
                             names = "--no-member-secret",
-                            description = "Leave out the secret that opens your member's encrypted topics.")
-                    boolean lacksSecret,
+                            description = "Leave out the pass with which the app gets the keys of encrypted topics.")
+                    boolean lacksPass,
             @Mixin KeyringOptions keyring,
             @Mixin SecretTopicOptions secretTopics) {
         Names.require(app);
@@ -76,7 +77,7 @@ final class CredentialCommand {
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
         Function<AppId, TopicKeyring> keyringOf =
-                id -> lacksSecret ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
+                id -> lacksPass ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
             ClientProfile profile = ClientProfile.issue(roster, member, authority, app);
             profile = profile.withKeyring(
@@ -86,9 +87,9 @@ final class CredentialCommand {
             profile.write(file, rosterFile);
         } else {
             var id = new AppId(member, app, PublicFiles.readApp(publicKey));
-            TopicKeyring secrets = keyringOf.apply(id);
+            TopicKeyring issued = keyringOf.apply(id);
             new IssuedCredentials(authorityFile).add(roster, id);
-            PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, id), secrets);
+            PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, id), issued);
         }
         System.out.println("Issued a credential to " + roster.memberName(member) + "/" + app + " in " + file + ".");
     }
@@ -204,12 +205,25 @@ final class CredentialCommand {
                 // A revocation is urgent, and does not rest on the record.
                 System.err.println("Warning: " + e.getMessage());
             }
-            if (!isReplaced && !catalog.keys().announcementsOf(member).isEmpty()) {
-                System.err.println(
-                        "A revocation does not take back your member's secret. If the app had it, one lying member can let it open later"
-                                + " encrypted messages, until you change your authority key. See docs/guides/encryption.md.");
+            if (!isReplaced) {
+                warnOfOldKeys(catalog, member);
             }
             return List.of(new Revoke(member, app, chosen, isReplaced));
         });
+    }
+
+    /** The revocation takes away every later key, but for what was handed out before level 4. */
+    private static void warnOfOldKeys(Catalog catalog, String member) {
+        List<String> unchanged = catalog.topics().stream()
+                .filter(topic -> catalog.keys().outlastsRevocations(topic, member))
+                .map(Topic::name)
+                .toList();
+        if (!unchanged.isEmpty()) {
+            System.err.println(
+                    "A revocation does not take back your member's secret, nor any key from before level 4. If the app had one,"
+                            + " a lying member can let it open later messages of " + unchanged.get(0)
+                            + (unchanged.size() > 1 ? " and " + (unchanged.size() - 1) + " more" : "")
+                            + ". See \"Topics and profiles of earlier releases\" in docs/guides/encryption.md.");
+        }
     }
 }

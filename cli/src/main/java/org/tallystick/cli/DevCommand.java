@@ -170,10 +170,11 @@ final class DevCommand implements Callable<Integer> {
                 + folder.profileFile());
     }
 
-    /** What each member would do with `tally keys announce`. An exchange that cannot log them is still worth starting. */
+    /** What each member would do with `tally keys announce` and `tally keys secret`. An exchange that cannot log them is still worth starting. */
     static void announceKeys(ExchangeFolder folder) {
         Roster roster = folder.roster();
         try (TallyClient client = TallyClient.connect(folder.profileFile(), ClientOptions.DEFAULT)) {
+            folder.supplySecrets();
             IntStream.range(0, folder.size())
                     .mapToObj(member -> client.governance()
                             .announce(MemberSecret.announcement(

@@ -5,8 +5,10 @@ import java.security.SecureRandom;
 import org.tallystick.client.TallyClient;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.config.NodeSecrets;
 import org.tallystick.config.Passphrase;
 import org.tallystick.config.PublicFiles;
+import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.KeyAnnouncement;
@@ -78,7 +80,7 @@ final class KeysCommand {
         tell(out);
     }
 
-    @Command(description = "Put a key file or a profile under a passphrase, or under another one.")
+    @Command(description = "Put a key file, a member's secret or a profile under a passphrase, or under another one.")
     void encrypt(
             @Parameters(
                             paramLabel = "FILE",
@@ -111,7 +113,35 @@ final class KeysCommand {
             client.governance().announce(record).join();
             System.out.println("The governance log holds the encryption key of "
                     + record.key().member() + ".");
+            System.err.println(
+                    "Your nodes need its secret, or your apps get no keys from them. If you have not yet, run"
+                            + " `tally keys secret`, and put the file beside each node's key.");
         }
+    }
+
+    @Command(
+            description =
+                    "Write the secret with which your member's nodes hand apps the keys of encrypted topics. It needs no network.")
+    void secret(
+            @Option(
+                            names = "--authority",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "The member's authority key.")
+                    Path authorityFile,
+            @Option(names = "--roster", paramLabel = "FILE", required = true, description = "The exchange's roster.")
+                    Path rosterFile,
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = NodeSecrets.FILE_NAME, description = OUT)
+                    Path out,
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts,
+            @Mixin KeyringOptions keyring) {
+        Roster roster = RosterFile.readSigned(rosterFile);
+        SigningKey authority = RosterCommand.readAuthority(authorityFile);
+        int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
+        NodeSecrets.of(roster.exchange(), keyring.authorities(authority, roster, member), keyring.trusted())
+                .write(NewFiles.require(out), encrypts ? Passphrase.toProtect(out) : null);
+        System.out.println("Wrote " + out + ". Put it beside the key file of each node of " + roster.memberName(member)
+                + ", as " + NodeSecrets.FILE_NAME + ", and keep no other copy. The nodes need no restart.");
     }
 
     /** Returns where the public half goes. */

@@ -2,6 +2,7 @@ package org.tallystick.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,6 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.cold.ColdStore;
+import org.tallystick.config.KeyWrapping;
+import org.tallystick.config.NodeSecrets;
+import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -56,6 +60,7 @@ final class RealPlatform implements Platform {
     final Transport clientLoops;
     final OutboundPeers outbound;
     final EvidenceStore evidence;
+    private final KeyKeeper keyKeeper;
 
     /** It needs the assembly, so it is set later, but before the replica takes its first turn. */
     @Nullable
@@ -113,11 +118,18 @@ final class RealPlatform implements Platform {
                 case BACKLOG_READS -> TaskScheduler.forReads("backlog-reads", threads.clients(), "a client");
                 case PEER_READS -> TaskScheduler.forReads("peer-reads", PEER_READ_THREADS, "a peer");
                 case MONITORING -> new TaskScheduler("watch", 1, onFailure);
+                case KEYS -> new TaskScheduler("keys", 1, onFailure);
                 case SCRUBBING -> new TaskScheduler("scrub", 1, onFailure);
             };
             workers.put(job, parts.add(worker, TaskScheduler::close));
         }
         cold = config.cold() == null ? null : openCold(config.cold().open(), seat, store, parts, onFailure);
+        keyKeeper = new KeyKeeper(
+                seat.roster(),
+                seat.roster().memberName(seat.member()),
+                new SecretFile(NodeSecrets.fileBeside(config.keyFile())),
+                new SecureRandom(),
+                KeyWrapping::wrap);
         evidence = new EvidenceStore(config.dataFolder(), rosters, worker(Job.MONITORING), meters);
     }
 
@@ -157,6 +169,11 @@ final class RealPlatform implements Platform {
     @Override
     public List<ShardThread> shardThreads() {
         return ClientPort.shardThreads(clientLoops);
+    }
+
+    @Override
+    public KeyKeeper keyKeeper() {
+        return keyKeeper;
     }
 
     @Override

@@ -170,6 +170,16 @@ final class QueryHandler {
                 }));
     }
 
+    void answer(ToNode.KeyRequest request) {
+        shard.host.answerWithSecret(
+                session.app,
+                request,
+                answer -> shard.thread.execute(() -> {
+                    session.send(answer);
+                    shard.settle();
+                }));
+    }
+
     void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();

@@ -15,6 +15,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.KeyRegistry;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.log.Batch;
@@ -107,6 +108,11 @@ public final class Serving {
     /** Any thread may call this. */
     public boolean isRevoked(AppId app) {
         return permissions.revokedAt(permissions.memberOf(app), app) != Revocations.NEVER;
+    }
+
+    /** What the governance log says of encrypted topics. Any thread may take its views. */
+    public KeyRegistry keys() {
+        return catalog.keys();
     }
 
     /** The exchange's format level. Any thread may ask. */

@@ -11,7 +11,12 @@ import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.KeyRefusal;
+import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.SignedStanding;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** What serving needs from its node. Every method may be called from any of its threads, and none may block. */
 public interface ServingHost {
@@ -66,6 +71,16 @@ public interface ServingHost {
      * to that challenge and the answers. A connection has one unfinished.
      */
     void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then);
+
+    /** Answers with its member's secret, and bounds that work for each member. Calls back once, on any thread. */
+    default void answerWithSecret(AppId app, ToNode.KeyRequest request, Consumer<ToClient> then) {
+        then.accept(new ToClient.KeyRefused(request.id(), KeyRefusal.LACKS_SECRET));
+    }
+
+    /** See {@link NodeStatus#NEEDS_SECRET}. */
+    default boolean needsItsMembersSecret() {
+        return false;
+    }
 
     /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
     Map<String, Long> counters();

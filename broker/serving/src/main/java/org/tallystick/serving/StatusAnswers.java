@@ -69,6 +69,9 @@ final class StatusAnswers {
                 counters.put(NodeStatus.TRAILING + member, 1L);
             }
         }
+        if (shard.host.needsItsMembersSecret()) {
+            counters.put(NodeStatus.NEEDS_SECRET, 1L);
+        }
         return new NodeStatus(
                 replica.standing(),
                 replica.partitions(),

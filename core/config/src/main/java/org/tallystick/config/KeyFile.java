@@ -71,11 +71,13 @@ public final class KeyFile {
                         : KeyEncryption.encrypt(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
     }
 
-    /** Writes a key file of either kind, or a profile, again under a new passphrase. It is asked for once the old has worked. */
+    /** Writes a key file of either kind, a member's secret or a profile again under a new passphrase. It is asked for once the old has worked. */
     public static void protect(Path file, Supplier<char[]> passphrase) {
         ObjectNode json = JsonFile.readUnchecked(file, "key file");
         if (json.has("authoritySecret") || json.has(ENCRYPTED_AUTHORITY)) {
             writeAuthority(file, readAuthority(file), passphrase.get());
+        } else if (NodeSecrets.isIn(json)) {
+            NodeSecrets.read(file, () -> Passphrase.toOpen(file)).write(file, passphrase.get());
         } else if (json.has("keys")) {
             json.set("keys", toJson(ClientProfile.read(file).keys(), passphrase.get()));
             JsonFile.writeSecret(file, json);

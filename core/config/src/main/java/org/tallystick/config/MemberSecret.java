@@ -1,6 +1,8 @@
 package org.tallystick.config;
 
 import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.Digest;
@@ -14,23 +16,38 @@ public final class MemberSecret {
     private final AgreementSecret wrapping;
     private final SigningKey granting;
 
-    MemberSecret(byte[] secret) {
+    private MemberSecret(byte[] secret) {
         this.secret = secret;
         wrapping = new AgreementSecret(KeyWrapping.derive(secret, "wrapping", out -> {}));
         granting = new SigningKey(KeyWrapping.derive(secret, "granting", out -> {}));
     }
 
-    static byte[] bytesOf(Digest exchange, SigningKey authority) {
-        return KeyWrapping.derive(authority.seed(), "member-secret", exchange);
-    }
-
     /** @param authorities the member's present authority key, and then all its earlier ones */
     public static KeyAnnouncement announcement(Digest exchange, String member, List<SigningKey> authorities) {
         SigningKey present = authorities.get(0);
-        var secret = new MemberSecret(bytesOf(exchange, present));
+        MemberSecret secret = of(exchange, present);
         var key = new MemberKey(
                 member, present.verifyingKey(), secret.wrapping.publicKey(), secret.granting.verifyingKey());
         return KeyAnnouncement.sign(exchange, key, authorities);
+    }
+
+    public static MemberSecret of(Digest exchange, SigningKey authority) {
+        return new MemberSecret(KeyWrapping.derive(authority.seed(), "member-secret", exchange));
+    }
+
+    static byte[] join(List<MemberSecret> secrets) {
+        var joined = new ByteWriter();
+        secrets.forEach(one -> joined.raw(one.secret));
+        return joined.toArray();
+    }
+
+    static List<MemberSecret> split(byte[] joined) {
+        return new ByteReader(joined)
+                .repeat(joined.length / KeyWrapping.KEY_BYTES, in -> new MemberSecret(in.raw(KeyWrapping.KEY_BYTES)));
+    }
+
+    public boolean isOf(MemberKey key) {
+        return granting.verifyingKey().equals(key.granting());
     }
 
     public AgreementSecret wrapping() {

@@ -37,7 +37,7 @@ public final class PublicFiles {
     /** @throws ConfigException unless a member in this roster issued it for these keys */
     public static Issued readCredential(Path file, Roster roster, PublicKeys keys) {
         return JsonFile.read(
-                file, "credential", in -> new Issued(parseCredential(in, roster, keys), TopicKeyring.parseSecrets(in)));
+                file, "credential", in -> new Issued(parseCredential(in, roster, keys), TopicKeyring.parseIssued(in)));
     }
 
     public static void writeCredential(Path file, Roster roster, Credential credential, TopicKeyring keyring) {

@@ -1,13 +1,14 @@
 package org.tallystick.simulator;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.EncryptionEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.MemberSecret;
@@ -16,17 +17,21 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.app.SeededWrapper;
 import org.tallystick.simulator.invariant.SecretsAudit;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SeededWrapper;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
-/** An owner who keeps changing the readers of an encrypted topic, while its apps and those of a lasting reader use it. */
+/** An owner who keeps changing the readers of an encrypted topic, while its apps and those of a lasting reader use it, and both revoke others. */
 final class RandomSecrets {
     private static final String TOPIC = "sealed";
 
@@ -41,6 +46,7 @@ final class RandomSecrets {
     private @Nullable Topic topic;
     private boolean isChanging;
     private int messages;
+    private int revocations;
 
     RandomSecrets(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -92,6 +98,7 @@ final class RandomSecrets {
     void flow(long durationMicros, BooleanSupplier goesOn) {
         world.repeat(durationMicros / dice.nextInt(20, 80), goesOn, this::publish);
         world.repeat(durationMicros / dice.nextInt(2, 8), goesOn, this::changeReaders);
+        world.repeat(durationMicros / dice.nextInt(2, 12), goesOn, this::revokeAnApp);
         world.repeat(durationMicros / 10, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
     }
 
@@ -110,7 +117,11 @@ final class RandomSecrets {
 
     /** The liars get more than the promised time in which to keep a publisher on a retired key. A new app then reads all. */
     void outlastARemoval() {
-        changeReaders();
+        if (dice.nextBoolean()) {
+            changeReaders();
+        } else {
+            revokeAnApp();
+        }
         exchange.runUntil(this::isSettled);
         long untilMicros = world.nowMicros() + SecretsAudit.REMOVAL_MICROS + 10 * World.SECOND;
         world.repeat(
@@ -144,18 +155,45 @@ final class RandomSecrets {
         }
     }
 
-    private AppSet drawReaders() {
-        return AppSet.of(Stream.concat(Stream.of(owner, lastingReader), dice.someOf(founders.members(), 0.5).stream())
-                .distinct()
-                .map(founders.roster()::memberName)
-                .toList());
+    /** Nobody uses that name, but no other app can know that. */
+    private void revokeAnApp() {
+        if (isSettled()) {
+            isChanging = true;
+            Runnable retire = audit.prepareToRetireKeys();
+            int member = dice.oneOf(List.of(owner, lastingReader));
+            var revoke = new Revoke(founders.roster().memberName(member), "stolen-" + revocations++, null);
+            Function<ClientEngine, CompletableFuture<Decision>> propose = client -> client.admin()
+                    .propose(OpenMotion.sign(
+                            founders.roster().exchange(),
+                            founders.authority(member),
+                            new Motion(member, dice.nextLong(), Retention.UNLIMITED, "", List.of(revoke))));
+            asTheCourierOf(member, propose, _ -> {
+                retire.run();
+                isChanging = false;
+            });
+        }
     }
 
-    /** A recovery may come between a grant's making and its logging. The owner then runs the command again. */
+    /** More than can lie, since an app needs the node of one honest reader for each new key. */
+    private AppSet drawReaders() {
+        var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
+        readers.addAll(dice.someOf(founders.members(), 0.3));
+        while (readers.size() <= founders.roster().group(0).maxFaulty()) {
+            readers.add(dice.nextInt(founders.size()));
+        }
+        return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
+    }
+
     private <T> void asTheOwner(Function<EncryptionEngine, CompletableFuture<T>> command, Consumer<T> then) {
-        var courier = new AppProcess(exchange.context(), founders.app(owner, Courier.NAME), ClientOptions.DEFAULT);
+        asTheCourierOf(owner, client -> command.apply(client.encryption().wrappingWith(new SeededWrapper(dice))), then);
+    }
+
+    /** A recovery may come between a grant's making and its logging. The member then runs the command again. */
+    private <T> void asTheCourierOf(
+            int member, Function<ClientEngine, CompletableFuture<T>> command, Consumer<T> then) {
+        var courier = new AppProcess(exchange.context(), founders.app(member, Courier.NAME), ClientOptions.DEFAULT);
         courier.use(client -> courier.whenDone(
-                command.apply(client.encryption().wrappingWith(new SeededWrapper(dice))),
+                command.apply(client),
                 result -> {
                     courier.kill();
                     then.accept(result);
@@ -165,7 +203,7 @@ final class RandomSecrets {
                         courier.onUnexpected(error);
                     }
                     courier.kill();
-                    world.after(World.SECOND, () -> asTheOwner(command, then));
+                    world.after(World.SECOND, () -> asTheCourierOf(member, command, then));
                 }));
     }
 }

@@ -89,7 +89,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     // Turn it on after a change to encrypted topics, or to how a client reads the governance log. See
     // journal/encrypted-topics.md for what it has found.
-    @Option(names = "--secrets", description = "Add an encrypted topic, and change its readers during the faults.")
+    @Option(
+            names = "--secrets",
+            description = "Add an encrypted topic, and change its readers and revoke apps during the faults.")
     private boolean hasSecrets;
 
     // Turn it on after a change to the catalog, or to how clients find topics. See journal/growing-a-topic.md.

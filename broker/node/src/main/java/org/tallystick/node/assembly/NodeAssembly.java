@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
+import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.HistoryServer;
@@ -43,15 +44,21 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.stages.Sampler;
 import org.tallystick.node.stages.SliceTracer;
 import org.tallystick.node.stages.Stage;
@@ -445,6 +452,9 @@ public final class NodeAssembly {
 
     /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
     private final class ServingSupport implements ServingHost {
+        private final KeyQueue keyRequests =
+                new KeyQueue(task -> platform.worker(Platform.Job.KEYS).execute(task));
+
         @Override
         public long nowMicros() {
             return platform.nowMicros();
@@ -498,6 +508,28 @@ public final class NodeAssembly {
         @Override
         public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
             standings.gather(nonce, then);
+        }
+
+        @Override
+        public void answerWithSecret(AppId app, ToNode.KeyRequest request, Consumer<ToClient> then) {
+            KeyKeeper keeper = platform.keyKeeper();
+            if (keeper == null) {
+                ServingHost.super.answerWithSecret(app, request, then);
+            } else if (request instanceof ToNode.GrantQuery && app.member() != settings.seat.member()) {
+                // Its list of readers may be long, so no rival's gets to wait here.
+                then.accept(new ToClient.KeyRefused(request.id(), KeyRefusal.FORBIDDEN));
+            } else if (!keyRequests.offer(
+                    app.member(), () -> then.accept(keeper.answer(serving.keys(), app, request)))) {
+                then.accept(new ToClient.KeyRefused(request.id(), KeyRefusal.BUSY));
+            }
+        }
+
+        @Override
+        public boolean needsItsMembersSecret() {
+            TopicGrants.Members members = serving.keys().members();
+            Member own = members.roster().members().get(settings.seat.member());
+            return members.announcementsOf(own.name()).stream()
+                    .anyMatch(one -> one.key().authority().equals(own.authority()));
         }
 
         @Override

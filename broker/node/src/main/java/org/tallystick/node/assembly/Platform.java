@@ -2,6 +2,7 @@ package org.tallystick.node.assembly;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
@@ -24,7 +25,8 @@ public interface Platform {
         BACKLOG_READS,
         PEER_READS,
         MONITORING,
-        SCRUBBING
+        SCRUBBING,
+        KEYS
     }
 
     /** Takes what a node of a group above has answered. */
@@ -77,6 +79,11 @@ public interface Platform {
 
     /** It stores each new roster before it hands that out. */
     LatestRoster rosters();
+
+    /** What hands out keys with the member's secret, on the thread for {@link Job#KEYS}. Null if the node can have no secret. */
+    default @Nullable KeyKeeper keyKeeper() {
+        return null;
+    }
 
     /** The evidence that earlier runs have kept. */
     List<ProvenOffence> loadEvidence();

@@ -50,6 +50,7 @@ public final class Doctor {
         findings.addAll(PortChecks.ofPeers(config.seat()));
         findings.add(ClockChecks.ofKernel());
         findings.addAll(members.findings());
+        SecretCheck.run(config, members.needsSecret()).ifPresent(findings::add);
         findings.addAll(DiskChecks.run(config.dataFolder()));
         if (config.cold() != null) {
             findings.add(coldHistory(config.cold(), config.seat(), running.flatMap(RunningNode::doubtAboutItsStore)));

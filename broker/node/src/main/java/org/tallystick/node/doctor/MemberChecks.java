@@ -25,7 +25,7 @@ final class MemberChecks {
     private record Answer(NodeStatus status, long aheadMillis) {}
 
     /** @param ownNodeAnswers empty if it could not be asked */
-    record Outcome(List<Finding> findings, Optional<Boolean> ownNodeAnswers) {}
+    record Outcome(List<Finding> findings, Optional<Boolean> ownNodeAnswers, boolean needsSecret) {}
 
     private MemberChecks() {}
 
@@ -37,7 +37,8 @@ final class MemberChecks {
                             "members",
                             "The other nodes' keys and clocks were not checked.",
                             "Pass --profile with the profile of any app of this exchange.")),
-                    Optional.empty());
+                    Optional.empty(),
+                    false);
         }
         var findings = new ArrayList<Finding>();
         var aheadMillis = new LinkedHashMap<String, Long>();
@@ -81,7 +82,10 @@ final class MemberChecks {
         if (isRunning) {
             findings.add(findingOf(new GroupHealth(seat.roster().group(seat.groupId()), statuses)));
         }
-        return new Outcome(findings, Optional.of(isRunning));
+        return new Outcome(
+                findings,
+                Optional.of(isRunning),
+                isRunning && statuses.getLast().counters().containsKey(NodeStatus.NEEDS_SECRET));
     }
 
     private static Finding findingOf(GroupHealth health) {

@@ -2,10 +2,13 @@ package org.tallystick.node.local;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
+import org.tallystick.config.NodeSecrets;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Roster;
@@ -14,8 +17,8 @@ import org.tallystick.ledger.roster.Roster;
  * The files that {@link Founding} makes. Paths within it are relative, so it can be moved or copied. Thread-safe.
  *
  * <pre>
- * roster.json   client.profile   MEMBER/{node.json, node.key, authority.key, node.log, data/}
- * MEMBER-gN/{node.json, node.key, node.log, data/}      for each group N after the first
+ * roster.json   client.profile   MEMBER/{node.json, node.key, member.secret, authority.key, node.log, data/}
+ * MEMBER-gN/{node.json, node.key, member.secret, node.log, data/}      for each group N after the first
  * </pre>
  */
 public final class ExchangeFolder {
@@ -128,6 +131,22 @@ public final class ExchangeFolder {
 
     public SigningKey authority(int member) {
         return authorities.computeIfAbsent(member, _ -> KeyFile.readAuthority(authorityFile(member)));
+    }
+
+    /** Gives each of the member's nodes the secrets of these authority keys. */
+    public void writeSecrets(int member, NodeSecrets secrets) {
+        for (int group = 0; group < roster.groups().size(); group++) {
+            secrets.write(NodeSecrets.fileBeside(keyFile(member, group)), null);
+        }
+    }
+
+    /** For a new folder, or one of an earlier release. */
+    public void supplySecrets() {
+        for (int member = 0; member < size(); member++) {
+            if (!Files.exists(NodeSecrets.fileBeside(keyFile(member)))) {
+                writeSecrets(member, NodeSecrets.of(roster.exchange(), List.of(authority(member)), Set.of()));
+            }
+        }
     }
 
     /** A new app of this member, with fresh keys and its home there. It writes nothing. */

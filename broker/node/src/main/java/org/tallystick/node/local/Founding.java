@@ -13,6 +13,7 @@ import org.tallystick.config.IssuedCredentials;
 import org.tallystick.config.JsonFile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.MemberFile;
+import org.tallystick.config.NodeSecrets;
 import org.tallystick.config.RosterFile;
 import org.tallystick.config.RosterSignature;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -111,6 +112,7 @@ public final class Founding {
                 writeConfig(exchange, member, group);
             }
         }
+        exchange.supplySecrets();
         ClientProfile profile = exchange.issue(0, "default");
         new IssuedCredentials(exchange.authorityFile(0))
                 .add(roster, profile.credential().app());
@@ -129,6 +131,7 @@ public final class Founding {
             files.addAll(List.of(
                     exchange.authorityFile(member),
                     exchange.keyFile(member, group),
+                    NodeSecrets.fileBeside(exchange.keyFile(member, group)),
                     exchange.configFile(member, group),
                     exchange.dataFolder(member, group)));
         }

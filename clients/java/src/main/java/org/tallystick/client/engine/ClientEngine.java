@@ -257,7 +257,7 @@ public final class ClientEngine {
     }
 
     public EncryptionEngine encryption() {
-        return new EncryptionEngine(scheduler.random(), trusted, admin, topics, routes);
+        return new EncryptionEngine(scheduler, trusted, admin, topics, routes);
     }
 
     public AdminEngine admin() {

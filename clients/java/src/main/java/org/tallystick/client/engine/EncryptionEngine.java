@@ -7,12 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.tallystick.client.engine.keys.GrantWriter;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.metadata.GovernanceReader;
 import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -22,6 +24,8 @@ import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.KeyWrapping;
+import org.tallystick.config.grants.GrantException;
+import org.tallystick.config.grants.GrantWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
@@ -30,6 +34,7 @@ import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.proof.InvalidProofException;
 
@@ -40,15 +45,19 @@ public final class EncryptionEngine {
     private final AdminEngine admin;
     private final TopicDirectory topics;
     private final Routes routes;
+    private final KeyHolder holder;
+    private final FirstGrants firstGrants;
     private KeyWrapping.Wrapper wrapper = KeyWrapping::wrap;
 
     EncryptionEngine(
-            RandomGenerator random, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
-        this.random = random;
+            Scheduler scheduler, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
+        this.random = scheduler.random();
         this.trusted = trusted;
         this.admin = admin;
         this.topics = topics;
         this.routes = routes;
+        this.holder = topics.keyHolder;
+        this.firstGrants = new FirstGrants(scheduler, routes, holder);
     }
 
     public EncryptionEngine wrappingWith(KeyWrapping.Wrapper other) {
@@ -67,9 +76,7 @@ public final class EncryptionEngine {
     /** The keys are checked first, as a topic's name is taken for ever. A crash may leave a topic without a grant, and the next call adds that. */
     public CompletableFuture<TopicCreation> create(CreateTopic command) {
         AppSet readers = Objects.requireNonNull(command.ownedBy(admin.member()).readers());
-        return withCatalog(catalog -> catalog.everCreated(command.name()).isPresent()
-                        ? Optional.empty()
-                        : Optional.of(new GrantWriter(topics.keyHolder, catalog, readers)))
+        return prepareFirstGrant(catalog -> catalog.everCreated(command.name()).isPresent(), null, readers)
                 .thenCompose(checked -> admin.decisionSpread().ruleOutAPlainNamesakeOf(command.name()))
                 .thenCompose(checked -> admin.create(command))
                 .thenCompose(creation -> find(command.name())
@@ -80,13 +87,60 @@ public final class EncryptionEngine {
     private CompletableFuture<Topic> grantFirst(Topic topic, AppSet readers) {
         // Another app of the member may be creating it too.
         Predicate<Catalog> isDone = catalog -> !catalog.keys().grantsOf(topic).isEmpty();
-        return withCatalog(catalog -> isDone.test(catalog)
-                        ? CompletableFuture.completedFuture(topic)
-                        : log(
-                                new GrantWriter(topics.keyHolder, catalog, readers)
-                                        .next(topic, random.nextLong(), wrapper),
-                                isDone))
-                .thenCompose(logged -> logged);
+        return prepareFirstGrant(isDone, topic, readers)
+                .thenCompose(grant ->
+                        grant.isPresent() ? log(grant.get(), isDone) : CompletableFuture.completedFuture(topic));
+    }
+
+    /**
+     * Empty if none is needed.
+     *
+     * @param topic null to find out only whether one could be written
+     */
+    private CompletableFuture<Optional<KeyGrant>> prepareFirstGrant(
+            Predicate<Catalog> isNeedless, @Nullable Topic topic, AppSet readers) {
+        var written = new CompletableFuture<Optional<KeyGrant>>();
+        Function<Catalog, CompletableFuture<Void>> attempt = catalog -> {
+            if (isNeedless.test(catalog)) {
+                written.complete(Optional.empty());
+            } else if (holder.secrets().isEmpty()) {
+                requireAPassAndReaders(catalog, topic, readers);
+            } else {
+                var writer = writerIn(catalog, readers);
+                written.complete(Optional.ofNullable(topic).map(found -> nextGrant(writer, found, catalog)));
+            }
+            return firstGrants.ask(catalog.roster(), topic == null ? 0 : topic.firstPartition(), readers, written);
+        };
+        return firstGrants
+                .untilANodeHelps(() -> withCatalog(attempt).thenCompose(asked -> asked))
+                .thenCompose(helped -> written);
+    }
+
+    /** What a node would refuse for good is refused here, with its reason. */
+    private void requireAPassAndReaders(Catalog catalog, @Nullable Topic topic, AppSet readers) {
+        TopicGrants.Members members = catalog.keys().members();
+        GrantWriter.recipientsOf(holder.judge, members, readers);
+        if (!holder.hasAPassThatCounts(members, members)) {
+            throw noKey(holder.hasAPass() ? KeyHolder.OUTDATED_PASS : KeyHolder.NO_PASS);
+        }
+        if (topic != null && !members.isSinceTheLastRecovery(topic.firstPartition())) {
+            throw new ClientException(
+                    Failure.NO_EFFECT,
+                    "No key was handed out: after a recovery, stating the readers takes the authority key of "
+                            + topic.owner() + ", and `tally topic readers`.");
+        }
+    }
+
+    private GrantWriter writerIn(Catalog catalog, AppSet readers) {
+        return new GrantWriter(holder.judge, holder.secrets(), catalog.keys().members(), readers);
+    }
+
+    private KeyGrant nextGrant(GrantWriter writer, Topic topic, Catalog catalog) {
+        return writer.next(catalog.keys().viewOf(topic), random.nextLong(), wrapper);
+    }
+
+    private static ClientException noKey(@Nullable String why) {
+        return new ClientException(Failure.NO_KEY, "No key was handed out: " + why + ".");
     }
 
     public CompletableFuture<Topic> setReaders(String name, AppSet readers) {
@@ -100,8 +154,7 @@ public final class EncryptionEngine {
                                                 ? "only " + topic.owner() + " says who reads " + name + "."
                                                 : name + " is not encrypted. See `tally propose access`."));
                     }
-                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers)
-                                    .next(topic, random.nextLong(), wrapper))
+                    return withCatalog(catalog -> nextGrant(writerIn(catalog, readers), topic, catalog))
                             .thenCompose(grant -> log(
                                     grant,
                                     catalog -> catalog.keys().grantsOf(topic).stream()
@@ -214,6 +267,12 @@ public final class EncryptionEngine {
                 GovernanceReader.Assurance.QUORUM,
                 (catalog, isConfirmed) -> read.complete(catalog),
                 read::completeExceptionally);
-        return read.thenApply(reader);
+        return read.thenApply(catalog -> {
+            try {
+                return reader.apply(catalog);
+            } catch (GrantException e) {
+                throw noKey(e.getMessage());
+            }
+        });
     }
 }

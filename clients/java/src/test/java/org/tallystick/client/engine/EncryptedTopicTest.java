@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.client.engine.keys.GrantWriter;
 import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.publish.PendingMessage;
@@ -37,7 +36,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.SecretTopics;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.config.grants.GrantWriter;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
@@ -100,7 +99,7 @@ class EncryptedTopicTest {
                         .failure())
                 .isEqualTo(Failure.NO_KEY);
         assertThat(exchange.failureOf(exchange.app().publisher().send(text("no secret"))))
-                .hasMessageContaining("lacks its member's secret");
+                .hasMessageContaining("lacks a pass");
         assertThat(exchange.log.slices(partitionId)).hasSize(2);
     }
 
@@ -119,7 +118,6 @@ class EncryptedTopicTest {
     }
 
     @Test
-    @KnownBug("KC-9")
     void aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn() {
         var revocation =
                 new Motion(1, 1, exchange.wallMillis() + 60_000, "", List.of(new Revoke("member-1", "stolen", null)));
@@ -140,7 +138,6 @@ class EncryptedTopicTest {
     }
 
     @Test
-    @KnownBug("KC-9")
     void anAppThatIsNoLongerListedOpensNoLaterMessage() {
         setReaders(AppSet.of("member-0", "member-1/treasury"));
         send("later");
@@ -579,8 +576,13 @@ class EncryptedTopicTest {
                 .encrypted();
         exchange.await(courier.publisher().sendCommand(early));
         Topic topic = exchange.log.catalog.topic(early.name()).orElseThrow();
-        KeyGrant grant = new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2)
-                .next(topic, 1, KeyWrapping::wrap);
+        var holder = new KeyHolder(courier.identity);
+        KeyGrant grant = new GrantWriter(
+                        holder.judge,
+                        holder.secrets(),
+                        exchange.log.catalog.keys().members(),
+                        WITHOUT_2)
+                .next(exchange.log.catalog.keys().viewOf(topic), 1, KeyWrapping::wrap);
         exchange.await(courier.publisher().sendCommand(grant));
         assertThat(exchange.log.catalog.keys().grantsOf(topic)).isEmpty();
         exchange.statePlacements();

@@ -33,6 +33,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.SecretTopics;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
@@ -194,7 +195,7 @@ public final class ScriptedExchange {
         return new App(log.newApp("app-" + apps.size()), options);
     }
 
-    /** One that has its member's secret for encrypted topics. */
+    /** One that may use encrypted topics. */
     public App appOf(int member, String name, SecretTopics... expected) {
         ClientProfile profile = ClientProfile.issue(log.roster, member, log.authority(member), name);
         return new App(
@@ -203,6 +204,13 @@ public final class ScriptedExchange {
                         profile.credential(),
                         profile.keys(),
                         profile.keyring().expecting(List.of(expected))),
+                ClientOptions.DEFAULT);
+    }
+
+    /** The same app with another keyring. */
+    public App withKeyring(App app, TopicKeyring keyring) {
+        return new App(
+                new Identity(log.roster, app.identity.credential(), app.identity.keys(), keyring),
                 ClientOptions.DEFAULT);
     }
 

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Network;
+import org.tallystick.config.KeyWrapping;
+import org.tallystick.config.NodeSecrets;
+import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -24,6 +28,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
@@ -53,6 +58,7 @@ public final class ScriptedNode {
     public boolean refusesClients;
 
     public boolean hasRecoverySignatures = true;
+    public boolean hasItsSecret = true;
     public boolean isFrozen;
     public long clockErrorMillis;
     public int connectionsAccepted;
@@ -69,6 +75,7 @@ public final class ScriptedNode {
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
     private final Map<Integer, Integer> pretendedHeights = new TreeMap<>();
+    private @Nullable KeyKeeper keeper;
     private Standing standing = Standing.CURRENT;
 
     ScriptedNode(ScriptedExchange exchange) {
@@ -96,6 +103,21 @@ public final class ScriptedNode {
                         exchange.latestRoster.epoch(),
                         exchange.wallMillis() + clockErrorMillis,
                         heightOf(Catalog.GOVERNANCE_PARTITION)));
+    }
+
+    /** As the real node does, by the whole log. */
+    public ToClient answerWithSecret(AppId app, ToNode.KeyRequest request) {
+        if (keeper == null) {
+            int member = exchange.nodes.indexOf(this);
+            var own = NodeSecrets.of(log.roster.exchange(), List.of(log.authority(member)), Set.of());
+            keeper = new KeyKeeper(
+                    log.roster,
+                    log.roster.memberName(member),
+                    () -> hasItsSecret ? own : NodeSecrets.NONE,
+                    new SplittableRandom(member),
+                    KeyWrapping::wrap);
+        }
+        return keeper.answer(log.catalog.keys(), app, request);
     }
 
     public void misses(int member) {
@@ -263,6 +285,8 @@ public final class ScriptedNode {
                                 .filter(peer -> exchange.offersShortcuts && !peer.isDown && !peer.isFrozen)
                                 .map(peer -> peer.sign(MerkleTree.leafHash(query.nonce())))
                                 .toList()));
+            } else if (request instanceof ToNode.KeyRequest query) {
+                say(answerWithSecret(query.credential().app(), query));
             } else if (request instanceof ToNode.ClockQuery query) {
                 say(new ToClient.ClockReading(query.id(), exchange.wallMillis() + clockErrorMillis));
             } else if (request instanceof ToNode.Watch watch) {

@@ -123,7 +123,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         otherKey[0] = 1;
         RecordOrigin origin = RecordOrigin.of(proofFactory.slice(0, "").header(), 0);
         byte[] plain = OutgoingMessage.ofText("any", "Pay").content().encode(Compression.NONE);
-        var id = new TopicKeyId(new TopicKeyId.Series(0, 0), 7);
+        var id = TopicKeyId.of(TopicKeyId.Version.SINGLE, new TopicKeyId.Series(0, 0), 7);
         byte[] record = SealedRecord.seal(id, new byte[SealedRecord.SALT_BYTES], key, origin, plain);
         valid("sealed", opened(record, 0, null), "'offset':'0'");
         valid(

@@ -32,7 +32,7 @@ final class ConnectorSettings {
                 throw new PolicyViolationException(
                         "A connector's settings can hold passwords, and every member can read the plain topic '"
                                 + topic.name()
-                                + "'. Give config.storage.topic a new name that ends in .connect-configs, which is then encrypted if the profile has its member's secret."
+                                + "'. Give config.storage.topic a new name that ends in .connect-configs, which is then encrypted if the profile may use encrypted topics."
                                 + " If they hold no secret, start the gateway with --plain-topics " + topic.name()
                                 + ".");
             }

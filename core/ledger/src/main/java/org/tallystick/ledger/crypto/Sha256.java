@@ -25,7 +25,8 @@ public final class Sha256 {
         RECOVERY,
         TOPIC_KEY,
         MESSAGE_KEY,
-        KEY_MEMORY
+        KEY_MEMORY,
+        KEY_CHAIN
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

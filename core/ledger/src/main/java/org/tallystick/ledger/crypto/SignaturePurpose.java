@@ -27,6 +27,8 @@ public enum SignaturePurpose {
     ENCRYPTION_KEY("encryption-key"),
     /** An owner's word on who reads its encrypted topic. */
     KEY_GRANT("key-grant"),
+    /** A member's word that an app may be handed the keys of encrypted topics. */
+    KEY_PASS("key-pass"),
     /** A node's word on its own state, in answer to clients' nonces. */
     STANDING("standing"),
     /** Never sent. An app signs to draw a nonce that nobody else can foresee. */

@@ -57,7 +57,7 @@ public final class Catalog implements EndedRows.Decisions {
     private final RecoveryLog recoveries = new RecoveryLog();
     private final PublisherRules publisherRules = new PublisherRules();
     private final RowStock rowStock = new RowStock(this);
-    private final KeyRegistry keys = new KeyRegistry(this);
+    private final KeyRegistry keys;
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     /** The chain hash at each height that {@link #revisedAtHeight} has had. */
@@ -71,6 +71,7 @@ public final class Catalog implements EndedRows.Decisions {
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
         agreedLimits = new AgreedLimits(this.roster);
+        keys = new KeyRegistry(this, this.roster);
         topicTable.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
@@ -97,6 +98,7 @@ public final class Catalog implements EndedRows.Decisions {
         }
         head = batch.head();
         levels.begin(batch.header());
+        keys.follow();
         changedAtHead.clear();
         shares.charge(batch.slices());
         Checkpoint checkpoint = batch.checkpoint();
@@ -104,6 +106,8 @@ public final class Catalog implements EndedRows.Decisions {
             recoveryStatedAt = checkpoint.recovery() > recovery() ? head.height() : recoveryStatedAt;
             List<Placement> placed = topicTable.follow(checkpoint, head.height());
             placed.forEach(publisherRules::onPlaced);
+            keys.follow();
+            placed.forEach(keys::onPlaced);
             return placed;
         }
         for (Slice slice : batch.slices()) {
@@ -116,6 +120,7 @@ public final class Catalog implements EndedRows.Decisions {
             }
         }
         levels.end(batch.header());
+        keys.follow();
         if (revisedAtHeight == head.height()) {
             revisions.put(revisedAtHeight, head.hash());
         }
@@ -413,7 +418,11 @@ public final class Catalog implements EndedRows.Decisions {
     }
 
     void revoke(Revoke revoke) {
+        boolean isNews = revocations.heightOf(revoke.member(), revoke.app(), revoke.key()) == Revocations.NEVER;
         revocations.add(revoke, head.height());
+        if (isNews) {
+            keys.onEnding(revoke.member());
+        }
         int seat = seatOf(revoke.member());
         publisherRules.add(
                 revoke,
@@ -442,7 +451,16 @@ public final class Catalog implements EndedRows.Decisions {
     }
 
     void setRoster(Roster changed) {
+        Roster before = roster;
         roster = changed;
+        keys.follow();
+        for (int seat = 0; seat < before.members().size(); seat++) {
+            if (!changed.seatHistory()
+                    .issuersOf(seat)
+                    .containsAll(before.seatHistory().issuersOf(seat))) {
+                keys.onEnding(before.memberName(seat));
+            }
+        }
         topicTable.setGroupCount(changed.groups().size());
     }
 }

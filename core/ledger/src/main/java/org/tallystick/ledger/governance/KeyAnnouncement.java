@@ -19,7 +19,7 @@ public record KeyAnnouncement(MemberKey key, List<Endorsement> endorsements) imp
     private static final int MAX_ENDORSEMENTS = 64;
 
     public record Endorsement(VerifyingKey authority, Signature signature) implements Encodable {
-        private static Endorsement read(ByteReader in) {
+        static Endorsement read(ByteReader in) {
             return new Endorsement(VerifyingKey.read(in), Signature.read(in));
         }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
@@ -16,7 +17,7 @@ public record KeyGrant(Terms terms, Signature signature) implements Encodable {
     static final int TYPE = 49;
 
     /** A key of 32 bytes under HPKE. */
-    private static final int WRAPPED_BYTES = 80;
+    public static final int WRAPPED_BYTES = 80;
 
     public record WrappedKey(String member, byte[] wrapped) implements Encodable {
         private static WrappedKey read(ByteReader in) {
@@ -44,6 +45,11 @@ public record KeyGrant(Terms terms, Signature signature) implements Encodable {
             List<WrappedKey> wrappedKeys,
             byte[] earlierKeys)
             implements Encodable {
+        /** The members that it is wrapped for. */
+        public List<String> holders() {
+            return wrappedKeys.stream().map(WrappedKey::member).distinct().toList();
+        }
+
         private static Terms read(ByteReader in) {
             return new Terms(
                     in.u32(),
@@ -81,8 +87,8 @@ public record KeyGrant(Terms terms, Signature signature) implements Encodable {
         return KeyRegistry.CHECKED.verifies(owner.granting(), signedBytes(exchange, topic, terms), signature);
     }
 
-    static KeyGrant read(ByteReader in) {
-        in.skip(1);
+    public static KeyGrant read(ByteReader in) {
+        MalformedException.require(in.u8() == TYPE, "it is no grant");
         return new KeyGrant(Terms.read(in), Signature.read(in));
     }
 

@@ -1,12 +1,13 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -14,6 +15,7 @@ import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatHistory;
 
 /**
  * The public and the wrapped keys of encrypted topics, in the order of the governance log. These rules only keep that order. Which
@@ -25,13 +27,21 @@ public final class KeyRegistry {
 
     private final Catalog catalog;
 
-    /** By member, at most one for each of its authority keys. A list is never changed, so a client can keep it. */
-    private final Map<String, List<KeyAnnouncement>> announcements = new HashMap<>();
+    /** @param grants the last one's step is not up to date */
+    private record Entry(Topic topic, boolean hasSecretOrder, List<TopicGrants.Grant> grants) {}
 
-    private final Map<Integer, List<KeyGrant>> grantsByTopic = new HashMap<>();
+    /** By its first partition, each encrypted topic that has been placed. */
+    private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
-    KeyRegistry(Catalog catalog) {
+    /** By member, the height of its last ending. One batch counts once. */
+    private final Map<String, Long> endedAtHeights = new HashMap<>(0);
+
+    /** Replaced before any entry that rests on it. */
+    private volatile TopicGrants.Members members;
+
+    KeyRegistry(Catalog catalog, Roster founding) {
         this.catalog = catalog;
+        members = new TopicGrants.Members(founding, 0, FormatLevel.LATEST, Map.of(), Map.of());
     }
 
     /** Any app may log one of these at a courier's length, as it grows with the number of members. */
@@ -42,18 +52,98 @@ public final class KeyRegistry {
     }
 
     public List<KeyAnnouncement> announcementsOf(String member) {
-        return announcements.getOrDefault(member, List.of());
+        return members.announcementsOf(member);
     }
 
-    /** It goes on changing. */
     public List<KeyGrant> grantsOf(Topic topic) {
-        return Collections.unmodifiableList(grantsByTopic.getOrDefault(topic.firstPartition(), List.of()));
+        return viewOf(topic).grants().stream().map(TopicGrants.Grant::signed).toList();
     }
 
-    /** It goes by the topic's creation, and not by its first grant, which a recovery can lose while it keeps the messages. */
-    public boolean hasSecretOrder(Topic topic) {
-        return topic.isEncrypted()
-                && catalog.levelAt(catalog.createdAtHeight(topic.firstPartition())) >= FormatLevel.FOURTH;
+    /** Any thread may call this, and the next three. */
+    public TopicGrants.Members members() {
+        return members;
+    }
+
+    /** Empty unless that is the first partition of an encrypted topic. */
+    public Optional<TopicGrants> viewOf(int topic) {
+        return Optional.ofNullable(entries.get(topic)).map(entry -> viewOf(entry.topic, entry));
+    }
+
+    /** A topic that this log lacks has no grants. */
+    public TopicGrants viewOf(Topic topic) {
+        Entry entry = entries.get(topic.firstPartition());
+        return viewOf(topic, entry == null ? new Entry(topic, topic.isEncrypted(), List.of()) : entry);
+    }
+
+    /** A revocation shows here before any view shows its step. So whoever takes the view first gives no revoked app a later key. */
+    public boolean isRevoked(String member, AppId app) {
+        return catalog.revocations().heightOf(member, app) != Revocations.NEVER;
+    }
+
+    private TopicGrants viewOf(Topic topic, Entry entry) {
+        TopicGrants.Members now = members;
+        var grants = new ArrayList<>(entry.grants);
+        if (!grants.isEmpty()) {
+            grants.add(grants.remove(grants.size() - 1).asOf(now));
+        }
+        return new TopicGrants(topic, entry.hasSecretOrder, now, List.copyOf(grants));
+    }
+
+    /** Call it when the catalog's roster, recovery or level may have changed. */
+    void follow() {
+        if (!members.roster().equals(catalog.roster())
+                || members.recovery() != catalog.recovery()
+                || members.level() != catalog.level()) {
+            publish(members.announcements(), members.endings());
+        }
+    }
+
+    private void publish(Map<String, List<KeyAnnouncement>> announcements, Map<String, Long> endings) {
+        members =
+                new TopicGrants.Members(catalog.roster(), catalog.recovery(), catalog.level(), announcements, endings);
+    }
+
+    private static <T> Map<String, T> with(Map<String, T> map, String member, T value) {
+        var changed = new HashMap<>(map);
+        changed.put(member, value);
+        return Map.copyOf(changed);
+    }
+
+    void onPlaced(Placement placement) {
+        if (placement.isEncrypted() && placement.firstIndex() == 0) {
+            Topic topic = catalog.topicOf(placement.firstPartition()).orElseThrow();
+            int level = catalog.levelAt(catalog.createdAtHeight(topic.firstPartition()));
+            entries.putIfAbsent(topic.firstPartition(), new Entry(topic, level >= FormatLevel.FOURTH, List.of()));
+        }
+    }
+
+    /** Some credential of the member has ended, so each chain that its apps may hold goes on to its next key. */
+    void onEnding(String member) {
+        long height = catalog.head().height();
+        if (!Objects.equals(endedAtHeights.put(member, height), height)) {
+            Map<String, Long> endings = members.endings();
+            publish(members.announcements(), with(endings, member, endings.getOrDefault(member, 0L) + 1));
+        }
+    }
+
+    /**
+     * Whether an app of the member may keep the topic's present key whatever is revoked. That is so for a grant from before level 4, and
+     * for one that is wrapped for the secret of an authority key from then, which profiles used to hold.
+     */
+    public boolean outlastsRevocations(Topic topic, String member) {
+        List<TopicGrants.Grant> grants = viewOf(topic).grants();
+        TopicGrants.Grant last = grants.isEmpty() ? null : grants.get(grants.size() - 1);
+        List<KeyAnnouncement> announced =
+                last == null ? List.of() : last.before().announcementsOf(member);
+        if (last == null || announced.isEmpty() || !last.terms().holders().contains(member)) {
+            return false;
+        }
+        SeatHistory seats = catalog.roster().seatHistory();
+        int epoch = seats.firstEpochOf(
+                catalog.roster().memberNames().indexOf(member),
+                announced.get(announced.size() - 1).key().authority());
+        return last.terms().keyId().version() == TopicKeyId.Version.SINGLE
+                || catalog.levelAt(seats.startOf(epoch)) < FormatLevel.FOURTH;
     }
 
     /** True if the log has this key, signed by all these authority keys. */
@@ -107,8 +197,7 @@ public final class KeyRegistry {
             return "there is no such encrypted topic";
         }
         String owner = topic.owner();
-        if (catalog.roster().memberNames().indexOf(owner) != app.member()
-                || catalog.revocations().heightOf(owner, app) != Revocations.NEVER) {
+        if (catalog.roster().memberNames().indexOf(owner) != app.member() || isRevoked(owner, app)) {
             return "only " + owner + " hands out the keys of its topic";
         }
         if (terms.readers().isEveryone()
@@ -120,7 +209,7 @@ public final class KeyRegistry {
         }
         // A recovery may have lost every grant, and an app that creates its topic at each start
         // would then bring removed readers back.
-        boolean isNew = terms.number() == 0 && terms.topic() > catalog.recovery() * TopicTable.IDS_PER_RECOVERY;
+        boolean isNew = terms.number() == 0 && members.isSinceTheLastRecovery(terms.topic());
         boolean completesCreation = isNew
                 && terms.readers().equals(topic.access().readers())
                 && catalog.rules().creatorsOf(owner).includes(owner, app.name());
@@ -136,7 +225,7 @@ public final class KeyRegistry {
             var own = new ArrayList<>(announcementsOf(announcement.key().member()));
             earlierThan(announcement).ifPresent(own::remove);
             own.add(announcement);
-            announcements.put(announcement.key().member(), List.copyOf(own));
+            publish(with(members.announcements(), announcement.key().member(), List.copyOf(own)), members.endings());
         }
         return objection;
     }
@@ -146,10 +235,11 @@ public final class KeyRegistry {
         String objection = objectionTo(grant, app);
         if (objection == null) {
             KeyGrant.Terms terms = grant.terms();
-            grantsByTopic
-                    .computeIfAbsent(terms.topic(), any -> new ArrayList<>(1))
-                    .add(grant);
             Topic topic = catalog.topicOf(terms.topic()).orElseThrow();
+            TopicGrants before = viewOf(topic);
+            var grants = new ArrayList<>(before.grants());
+            grants.add(new TopicGrants.Grant(grant, before.members(), 0));
+            entries.put(terms.topic(), new Entry(topic, before.hasSecretOrder(), List.copyOf(grants)));
             if (terms.number() > 0 || !terms.readers().equals(topic.access().readers())) {
                 catalog.change(
                         topic.name(), latest -> latest.with(latest.access().with(Right.READ, terms.readers())));

@@ -47,6 +47,9 @@ public record NodeStatus(
     /** With a member's number, the counter that a node adds while that one's votes do not arrive, or it stays seconds behind. */
     public static final String TRAILING = "peers.trailing.";
 
+    /** The counter that a node adds once its member has announced an encryption key for its present authority key. */
+    public static final String NEEDS_SECRET = "needs-secret";
+
     private static final int MAX_COUNTERS = 1024;
 
     public boolean hasSteppedDown() {

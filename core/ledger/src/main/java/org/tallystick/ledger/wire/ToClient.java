@@ -11,6 +11,7 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.GrowTopic;
+import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.SignedRecovery;
@@ -399,6 +400,29 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** @param wrapped the key of that step, for the app's own agreement key */
+    record HandedKey(long id, int step, byte[] wrapped) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(50).i64(id).u16(step).raw(wrapped);
+        }
+    }
+
+    /** @param grant for the app to log. Null if it has only asked whether the node could write one */
+    record WrittenGrant(long id, @Nullable KeyGrant grant) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(51).i64(id).optional(grant);
+        }
+    }
+
+    record KeyRefused(long id, KeyRefusal reason) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(52).i64(id).u8(reason.ordinal());
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
@@ -435,6 +459,9 @@ public sealed interface ToClient extends Encodable {
             case 40 -> Placed.read(in);
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
             case 42 -> new Grown(in.i64());
+            case 50 -> new HandedKey(in.i64(), in.u16(), in.raw(KeyGrant.WRAPPED_BYTES));
+            case 51 -> new WrittenGrant(in.i64(), in.optional(KeyGrant::read));
+            case 52 -> new KeyRefused(in.i64(), in.oneOf(KeyRefusal.values()));
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

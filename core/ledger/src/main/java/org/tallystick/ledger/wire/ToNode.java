@@ -7,10 +7,14 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.KeyPass;
+import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Names;
 
 /** What a client sends a node, one to a frame. docs/reference/client-protocol.md has the rules. */
@@ -247,6 +251,47 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** What an app asks of a node that holds its member's secret. One that cannot help answers with {@link ToClient.KeyRefused}. */
+    sealed interface KeyRequest extends ToNode {
+        long id();
+
+        /** The node checks it under the very roster from which it takes the step. */
+        Credential credential();
+
+        KeyPass pass();
+
+        /** A node of an earlier release has no keys, and says so with a pong. */
+        @Override
+        default ToNode forLevel(int level) {
+            return level >= FormatLevel.FOURTH ? this : new Ping(id());
+        }
+    }
+
+    /**
+     * Asks for the present key of a grant. Answered by {@link ToClient.HandedKey}.
+     *
+     * @param topic the ID of its first partition
+     * @param grant as the grant names its key
+     */
+    record KeyQuery(long id, Credential credential, KeyPass pass, int topic, TopicKeyId grant) implements KeyRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(50).i64(id).put(credential).put(pass).u32(topic).put(grant);
+        }
+    }
+
+    /**
+     * Asks the owner's node to write a new topic's first grant. Answered by {@link ToClient.WrittenGrant}.
+     *
+     * @param topic the ID of its first partition, or 0 to ask only whether the node could
+     */
+    record GrantQuery(long id, Credential credential, KeyPass pass, int topic, AppSet readers) implements KeyRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(51).i64(id).put(credential).put(pass).u32(topic).put(readers);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
@@ -272,6 +317,8 @@ public sealed interface ToNode extends Encodable {
             case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
             case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
             case 42 -> new GrowthQuery(in.i64(), in.string(Names.MAX_LENGTH), in.u32());
+            case 50 -> new KeyQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), TopicKeyId.read(in));
+            case 51 -> new GrantQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), AppSet.read(in));
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

@@ -189,6 +189,7 @@ class ArchitectureTest {
                         "MotionVote",
                         "KeyAnnouncement",
                         "KeyGrant",
+                        "KeyPass",
                         "SignedStanding",
                         "Routes",
                         "NodeReport",

@@ -38,7 +38,7 @@ class EncryptionAfterALeaverTest {
                             .out())
                     .containsPattern("teller +revoked");
             assertThat(exchange.as(0, "credential revoke clerk").succeeded().err())
-                    .contains("does not take back");
+                    .doesNotContain("does not take back");
             exchange.start("publish private").type("secret\n").finish().succeeded();
             exchange.start("publish shared --timeout 15")
                     .type("secret\n")

@@ -100,7 +100,7 @@ class EncryptedTopicsTest {
 
         assertThat(tally(read + "ledger.profile").succeeded().lines()).containsExactly(SECRET);
         as(1, "credential issue blind --no-member-secret").succeeded();
-        tally(read + "blind.profile").failedSaying("lacks its member's secret", "--skip-unreadable");
+        tally(read + "blind.profile").failedSaying("lacks a pass", "--skip-unreadable");
 
         tally("receipt first-bank.payments --offset 0 --out sealed" + owner).succeeded();
         tally("open sealed --out opened --profile ledger.profile").succeeded();
@@ -233,6 +233,21 @@ class EncryptedTopicsTest {
         byte[] marks = rig.client.briefRegister("gateway").latest().join().value();
         assertThatCode(() -> new AesGcmJce(rig.client.secretFor("gateway-marks")).decrypt(marks, new byte[0]))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    @Order(3)
+    void theNextGatewayKnowsARetryAfterARevocation() throws IOException {
+        String topic = "customs.stepped";
+        rig.client.createTopic(new CreateTopic(topic, 1).encrypted()).join();
+        long stampMillis = System.currentTimeMillis();
+        assertThat(produceAsKafkajs(topic, 0, stampMillis)).isEqualTo("0");
+
+        as(0, "credential revoke stolen").succeeded();
+        rig.killAndRestartGateway();
+
+        assertThat(produceAsKafkajs(topic, 0, stampMillis)).isEqualTo("0");
+        assertThat(rig.log(topic)).map(Message::text).containsExactly(SECRET);
     }
 
     private static String produceAsKafkajs(String topic, int partition, long stampMillis) throws IOException {

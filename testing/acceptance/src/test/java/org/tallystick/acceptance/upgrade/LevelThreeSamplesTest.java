@@ -6,6 +6,7 @@ import static org.tallystick.acceptance.upgrade.OldFoldersTest.hasKafkaOffset;
 import static org.tallystick.acceptance.upgrade.OldFoldersTest.releases;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,6 +84,66 @@ class LevelThreeSamplesTest {
                                 .distinct())
                         .hasSize(1);
             }
+        }
+    }
+
+    /** "Topics and profiles of earlier releases" in docs/guides/encryption.md. */
+    @Test
+    void aMemberLeavesTheSecretInItsOldProfilesBehind() throws Exception {
+        try (var sample = new OldSample(3, "proofs", folder)) {
+            String oldKey = " --authority customs/authority.key --roster roster.json";
+            String read = "subscribe customs.keyed --from-beginning --profile ";
+            sample.exchange.startAll();
+            sample.tally("keys secret --out customs/member.secret" + oldKey).succeeded();
+            sample.tally("credential issue early" + oldKey).succeeded();
+            sample.tally(read + "early.profile --max 8").succeeded();
+            sample.tally("topic create customs.early --encrypted --profile early.profile")
+                    .succeeded();
+            sample.start("publish customs.early --profile early.profile")
+                    .type("at level 3\n")
+                    .finish()
+                    .succeeded();
+
+            sample.voteForTheLatestLevel();
+            sample.tally("topic readers customs.keyed customs" + oldKey).succeeded();
+            assertThat(sample.tally("credential revoke nobody" + oldKey)
+                            .succeeded()
+                            .err())
+                    .contains("does not take back");
+
+            sample.tally("keys authority --out second.key").succeeded();
+            sample.tally("propose authority second.key" + oldKey).succeeded();
+            String number =
+                    sample.tally("proposal list").succeeded().lines().getLast().split(" ", 2)[0];
+            for (String member : sample.exchange.roster().memberNames().subList(1, 3)) {
+                sample.tally("proposal approve " + number + " --authority " + member
+                                + "/authority.key --roster roster.json")
+                        .succeeded();
+            }
+            sample.tally("roster enact " + number).succeeded();
+            sample.tally("roster update roster.json").succeeded();
+            String newKey = " --authority second.key --roster roster.json";
+            String bothKeys = newKey + " --earlier-authority customs/authority.key";
+            sample.tally("credential issue late" + bothKeys).succeeded();
+            Files.delete(sample.folder.resolve("customs/member.secret"));
+            sample.tally("keys secret --out customs/member.secret" + bothKeys).succeeded();
+            sample.tally("keys announce" + bothKeys).succeeded();
+            sample.tally("topic readers customs.early customs" + bothKeys).succeeded();
+            sample.start("publish customs.early --profile late.profile")
+                    .type("at level 4\n")
+                    .finish()
+                    .succeeded();
+
+            String readBoth = "subscribe customs.early --from-beginning --max 2 --profile ";
+            assertThat(sample.tally(readBoth + "late.profile").succeeded().lines())
+                    .containsExactly("at level 3", "at level 4");
+            sample.tally(readBoth + "customs.profile").failedSaying("a secret that this app's profile lacks");
+            sample.tally(readBoth + "early.profile").failedSaying("issue a new profile");
+            assertThat(sample.tally("credential revoke early" + newKey)
+                            .succeeded()
+                            .err())
+                    .contains("customs.keyed")
+                    .doesNotContain("customs.early");
         }
     }
 

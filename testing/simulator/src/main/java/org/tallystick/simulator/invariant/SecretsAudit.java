@@ -13,6 +13,7 @@ import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
@@ -30,6 +31,7 @@ public final class SecretsAudit {
     private final World world;
     private final Set<TopicKeyId> usedKeys = new HashSet<>();
     private final Map<TopicKeyId, Long> retiredAtMicros = new HashMap<>();
+    private final Map<TopicKeyId, byte[]> topicKeys = new HashMap<>();
     private byte[] ownersSecret = {};
     private int recovery;
     private Runnable onOutdatedKeys = () -> {};
@@ -65,7 +67,7 @@ public final class SecretsAudit {
         return recovery > 0;
     }
 
-    /** Call it before a change of the readers, and run the result once that has succeeded. */
+    /** Call it before a change of the readers or a revocation by one of them, and run the result once that has succeeded. */
     public Runnable prepareToRetireKeys() {
         Set<TopicKeyId> earlier = Set.copyOf(usedKeys);
         return () -> earlier.forEach(key -> retiredAtMicros.putIfAbsent(key, world.nowMicros()));
@@ -83,7 +85,8 @@ public final class SecretsAudit {
                         .string(topic.owner())
                         .u32(topic.firstPartition())
                         .put(id.series()));
-        byte[] messageKeys = KeyWrapping.derive(KeyWrapping.derive(seed, "topic-key", id), "message-keys", id);
+        byte[] messageKeys =
+                KeyWrapping.derive(topicKeys.computeIfAbsent(id, _ -> topicKey(seed, id)), "message-keys", id);
         try {
             var hmac = Mac.getInstance("HmacSHA256");
             hmac.init(new SecretKeySpec(messageKeys, "HmacSHA256"));
@@ -94,6 +97,14 @@ public final class SecretsAudit {
         }
     }
 
+    private static byte[] topicKey(byte[] seed, TopicKeyId id) {
+        byte[] key = KeyWrapping.derive(seed, "topic-key", id.at(0));
+        for (int step = id.version().lastStep; step > id.step(); step--) {
+            key = Sha256.hash(Sha256.Domain.KEY_CHAIN, key, 0, key.length).encode();
+        }
+        return key;
+    }
+
     void onLogged(byte[] record, String text, long sentAtMicros) {
         TopicKeyId key = SealedRecord.decode(ByteBuffer.wrap(record)).keyId();
         usedKeys.add(key);
@@ -101,5 +112,8 @@ public final class SecretsAudit {
         Invariant.A_REMOVAL_HOLDS.require(
                 sentAtMicros - retiredAt <= REMOVAL_MICROS, () -> "'" + text + "' is sealed under a retired key");
         world.coverage().count(Milestone.MESSAGE_SEALED);
+        if (key.step() > 0) {
+            world.coverage().count(Milestone.SEALED_AFTER_A_STEP);
+        }
     }
 }

@@ -6,10 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
+import org.tallystick.config.NodeSecrets;
+import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -20,6 +23,7 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -44,6 +48,7 @@ import org.tallystick.serving.Serving;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.simulator.world.Keyring;
+import org.tallystick.simulator.world.SeededWrapper;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
 
@@ -80,6 +85,7 @@ final class SimulatedNode implements Platform, PeerSender {
     /** A node takes no connection from a group that it does not know. */
     private int groupsKnown;
 
+    private final KeyKeeper keyKeeper;
     private boolean isLeaving;
     private long absent;
 
@@ -105,6 +111,11 @@ final class SimulatedNode implements Platform, PeerSender {
                 ? null
                 : new ColdWork(new ColdHistory(bucket.open(), seat, store, audit::onNote), afar, afar);
         boot = context.dice().nextLong();
+        var secrets = NodeSecrets.of(
+                seat.roster().exchange(), List.of(context.founders().authority(seat.member())), Set.of());
+        var salts = new Dice(boot);
+        keyKeeper = new KeyKeeper(
+                seat.roster(), seat.roster().memberName(seat.member()), () -> secrets, salts, new SeededWrapper(salts));
         var settings = new NodeAssembly.Settings(
                 seat, keys, context.tuning(), machine.admissionSizes(), context.signatures(), boot);
         assembly = new NodeAssembly(settings, this, audit, new SimpleMeterRegistry());
@@ -369,13 +380,18 @@ final class SimulatedNode implements Platform, PeerSender {
         return List.of(new SimulatedShardThread());
     }
 
+    @Override
+    public KeyKeeper keyKeeper() {
+        return keyKeeper;
+    }
+
     /** A task that waits for the disk takes as long as a sync. */
     @Override
     public Worker worker(Job job) {
         return switch (job) {
             case FLUSHES, CLIENT_READS, BACKLOG_READS, PEER_READS ->
                 (delayMicros, task) -> after(delayMicros + machine.storage().drawSyncMicros(), task);
-            case MONITORING, SCRUBBING -> this::after;
+            case MONITORING, SCRUBBING, KEYS -> this::after;
         };
     }
 

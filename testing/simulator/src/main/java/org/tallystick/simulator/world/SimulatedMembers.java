@@ -151,10 +151,14 @@ public final class SimulatedMembers {
         return nodeKeys.get(group * size() + member);
     }
 
-    /** With its member's secret. The wrapping is not seeded, but is never sent. */
+    /** With a pass, or for some names with its member's secret. That wrapping is not seeded, but is never sent. */
     public TopicKeyring keyringOf(App app) {
         AppId id = app.credential.app();
-        return TopicKeyring.issue(roster.exchange(), List.of(authorities.get(id.member())), id)
+        List<SigningKey> authority = List.of(authorities.get(id.member()));
+        boolean isOfAnEarlierRelease = id.name().hashCode() % 4 == 0;
+        return (isOfAnEarlierRelease
+                        ? TopicKeyring.withSecrets(roster.exchange(), authority, id)
+                        : TopicKeyring.issue(roster.exchange(), authority, id))
                 .rememberingIn(app.memory);
     }
 

@@ -5,30 +5,20 @@ import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.KeyWrapping;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.config.grants.KeyChain;
 import org.tallystick.ledger.governance.TopicKeyId;
 
 /** One key of an encrypted topic, from which the keys of its messages follow. */
 final class TopicKey implements RecordSealer {
     final TopicKeyId id;
-    final byte[] secret;
     private final HmacKey salts;
     private final HmacKey messageKeys;
 
-    TopicKey(TopicKeyId id, byte[] secret) {
-        this.id = id;
-        this.secret = secret;
+    TopicKey(KeyChain chain, int step) {
+        id = chain.id().at(step);
+        byte[] secret = chain.keyAt(step);
         salts = new HmacKey(KeyWrapping.derive(secret, "salts", id));
         messageKeys = new HmacKey(KeyWrapping.derive(secret, "message-keys", id));
-    }
-
-    static TopicKey fromSeed(byte[] seed, TopicKeyId id) {
-        return new TopicKey(id, KeyWrapping.derive(seed, "topic-key", id));
-    }
-
-    Digest commitment() {
-        return Sha256.hash(Sha256.Domain.TOPIC_KEY, out -> out.put(id).raw(secret));
     }
 
     @Override

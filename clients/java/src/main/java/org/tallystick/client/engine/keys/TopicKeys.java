@@ -1,206 +1,194 @@
 package org.tallystick.client.engine.keys;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
-import org.tallystick.config.KeyWrapping;
+import org.tallystick.config.grants.KeyChain;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.KeyAnnouncement;
-import org.tallystick.ledger.governance.KeyGrant;
-import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.governance.TopicLayout;
 
-/** The keys of one encrypted topic that an app can get from the governance log as far as it has read it. */
+/** The keys of one encrypted topic that an app has, and those that it is owed, by the governance log as far as it has read it. */
 public final class TopicKeys implements RecordSealer {
+    /** A resend is compared under so many of each grant's last keys. Any other must be {@linkplain #recall recalled}. */
+    private static final int RECENT_STEPS = 8;
+
+    public final TopicGrants view;
+
     private final Topic topic;
     private final KeyHolder holder;
-    private final List<KeyGrant> logged;
-    private final int recovery;
-    private final boolean hasSecretOrder;
-    private final List<String> members;
-    private final List<KeyAnnouncement> announcements;
 
     /** Those that the owner has signed, newest first. */
-    private final List<KeyGrant.Terms> grants = new ArrayList<>(1);
+    private final List<TopicGrants.Grant> grants;
 
-    /** Newest first. */
-    private final Map<TopicKeyId, TopicKey> keys = new LinkedHashMap<>(2);
-
-    private final Map<TopicKeyId.Series, byte[]> seeds = new HashMap<>(0);
-    private byte @Nullable [] partitioning;
+    private final OpenedGrants opened;
+    private final Set<TopicKeyId> recalled;
     private final @Nullable HmacKey partitioner;
     private final @Nullable TopicKey latest;
+    private final TopicGrants.@Nullable Grant owed;
     private final @Nullable String objection;
+    private volatile @Nullable List<TopicKey> recent;
     private List<Placement> orderedPlacements = List.of();
     private @Nullable PartitionOrder order;
 
+    /** It asks no node, so it has only what the profile's secrets or the app's stored keys open. */
     public TopicKeys(Topic topic, Catalog catalog, KeyHolder holder) {
-        this.topic = topic;
+        this(catalog.keys().viewOf(topic), holder);
+    }
+
+    public TopicKeys(TopicGrants view, KeyHolder holder) {
+        this(view, holder, new CopyOnWriteArraySet<>());
+    }
+
+    private TopicKeys(TopicGrants view, KeyHolder holder, Set<TopicKeyId> recalled) {
+        this.view = view;
         this.holder = holder;
-        logged = List.copyOf(catalog.keys().grantsOf(topic));
-        recovery = catalog.recovery();
-        hasSecretOrder = catalog.keys().hasSecretOrder(topic);
-        members = catalog.roster().memberNames();
-        announcements = catalog.keys().announcementsOf(topic.owner());
-        NavigableMap<Integer, MemberKey> ownerKeys = holder.trustedKeysOf(topic.owner(), catalog);
-        for (KeyGrant grant : logged) {
-            int generation = grant.terms().keyId().series().generation();
-            MemberKey signer = ownerKeys.get(generation);
-            if (signer != null && grant.isSignedBy(signer, holder.exchange(), topic.name())) {
-                grants.add(0, grant.terms());
-                // The owner may have left its earlier keys because they were stolen.
-                ownerKeys.headMap(generation).clear();
-            }
-        }
-        grants.forEach(this::open);
-        latest = grants.isEmpty() ? null : keys.get(grants.get(0).keyId());
+        this.recalled = recalled;
+        topic = view.topic();
+        grants = holder.judge.trustedGrants(view);
+        opened = new OpenedGrants(topic, grants, holder);
+        latest = grants.isEmpty() ? null : opened.key(grants.get(0).presentKey());
+        byte[] partitioning = opened.partitioning();
         partitioner = partitioning == null ? null : new HmacKey(partitioning);
+        owed = findOwed();
         objection = findObjection();
     }
 
-    private void open(KeyGrant.Terms grant) {
-        TopicKey key = Stream.concat(Stream.ofNullable(key(grant.keyId())), unwrapped(grant))
-                .filter(one -> one.commitment().equals(grant.commitment()))
-                .findFirst()
-                .orElse(null);
-        EarlierKeys earlier = key == null ? null : EarlierKeys.decrypt(grant.earlierKeys(), key);
-        if (key != null && earlier != null) {
-            keys.put(key.id, key);
-            earlier.seeds().forEach(seeds::putIfAbsent);
-            partitioning = Objects.requireNonNullElse(partitioning, earlier.partitioning());
-            TopicKey previous = earlier.previous();
-            if (previous != null) {
-                keys.putIfAbsent(previous.id, previous);
+    /** The same object, if that catalog gives the same keys. */
+    public TopicKeys asIn(Catalog catalog) {
+        TopicGrants later = catalog.keys().viewOf(topic);
+        return view.givesTheSameKeysAs(later, holder.judge.member()) ? this : new TopicKeys(later, holder, recalled);
+    }
+
+    /** With a key that the app has been handed since. */
+    public TopicKeys renewed() {
+        return new TopicKeys(view, holder, recalled);
+    }
+
+    private TopicGrants.@Nullable Grant findOwed() {
+        for (TopicGrants.Grant grant : grants) {
+            if (holder.isListedIn(grant.terms(), topic) && holder.hasAPassThatCounts(grant.before(), view.members())) {
+                KeyChain held = holder.chainOf(grant.terms(), topic);
+                return held != null && held.lastStep() >= grant.presentKey().step() ? null : grant;
             }
         }
+        return null;
     }
 
-    private Stream<TopicKey> unwrapped(KeyGrant.Terms grant) {
-        byte[] context = holder.wrappingContext(topic, grant.keyId());
-        return grant.wrappedKeys().stream()
-                .filter(one -> one.member().equals(holder.member()))
-                .limit(1)
-                .flatMap(own -> holder.secrets().stream()
-                        .flatMap(secret -> KeyWrapping.unwrap(own.wrapped(), secret.wrapping(), context).stream()))
-                .map(secret -> new TopicKey(grant.keyId(), secret));
+    /** The newest grant that lists the app, if it has yet to get that one's present key from a node. Otherwise null. */
+    public TopicGrants.@Nullable Grant owed() {
+        return owed;
     }
 
+    /** Nearly every record names the latest, which spares a look-up. */
     private @Nullable TopicKey key(TopicKeyId id) {
-        TopicKey key = isLatest(id) ? latest : keys.get(id);
-        byte[] seed = key == null ? seeds.get(id.series()) : null;
-        return seed == null ? key : TopicKey.fromSeed(seed, id);
+        return latest != null && latest.id.equals(id) ? latest : opened.key(id);
     }
 
-    /** Nearly every record names it, which spares a look-up. */
-    private boolean isLatest(TopicKeyId id) {
-        return latest != null && latest.id.equals(id);
-    }
-
-    /** Whether that catalog would give the same keys. */
-    public boolean isAsIn(Catalog catalog) {
-        return recovery == catalog.recovery()
-                && members.equals(catalog.roster().memberNames())
-                && announcements.equals(catalog.keys().announcementsOf(topic.owner()))
-                && signaturesOf(logged).equals(signaturesOf(catalog.keys().grantsOf(topic)));
-    }
-
-    private static List<Signature> signaturesOf(List<KeyGrant> grants) {
-        return grants.stream().map(KeyGrant::signature).toList();
-    }
-
-    /** True if reading more of the governance log could open this record. */
+    /** True if reading more of the governance log, or asking a node, could open this record. */
     public boolean lacksKeyOf(SealedRecord record) {
-        return !isLatest(record.keyId())
-                && !keys.containsKey(record.keyId())
-                && !seeds.containsKey(record.keyId().series());
+        return key(record.keyId()) == null;
     }
 
     /** @throws MalformedException that says why the app lacks it */
     public byte[] messageKey(SealedRecord record, RecordOrigin origin) {
         TopicKey key = key(record.keyId());
-        if (key != null) {
-            return key.messageKey(origin, record.salt());
+        if (key == null) {
+            throw new MalformedException(whyLacking(record.keyId()));
         }
-        if (grants.stream().anyMatch(grant -> grant.keyId().equals(record.keyId()))) {
-            throw new MalformedException(whyNotHeld());
-        }
-        boolean isLogged =
-                logged.stream().anyMatch(grant -> grant.terms().keyId().equals(record.keyId()));
-        if (isLogged) {
-            throw new MalformedException(whyNotTrusted());
-        }
-        throw new MalformedException(
-                predatesRecovery()
-                        ? whyOutdated()
-                        : "its publisher names a key that " + topic.owner() + " never handed out");
+        return key.messageKey(origin, record.salt());
     }
 
-    /** Why nothing may be sealed with these keys, or null. An older key is never a way out, as a removed reader has it. */
+    private String whyLacking(TopicKeyId id) {
+        for (TopicGrants.Grant grant : view.grants()) {
+            if (grant.terms().keyId().equals(id.at(0)) && id.step() <= grant.step()) {
+                return grants.contains(grant) ? whyNotHeld(grant) : whyNotTrusted();
+            }
+        }
+        return predatesRecovery()
+                ? whyOutdated()
+                : "its publisher names a key that " + topic.owner() + " never handed out";
+    }
+
+    /**
+     * Why nothing may be sealed, even with a key that is {@link #owed}, or null. An older key is never a way out, as a removed reader or a
+     * revoked app has it.
+     */
     public @Nullable String objectionToSealing() {
         return objection;
     }
 
+    public boolean canSeal() {
+        return objection == null && latest != null;
+    }
+
     public boolean hasAnyGrant() {
-        return !logged.isEmpty();
+        return !view.grants().isEmpty();
     }
 
     private @Nullable String findObjection() {
-        if (logged.isEmpty()) {
+        if (!hasAnyGrant()) {
             return topic.owner()
                     + " has not handed out its key yet, which the same `tally topic create` does if it is run again";
         }
-        if (grants.isEmpty() || grants.get(0).number() != logged.size() - 1) {
+        if (grants.isEmpty() || grants.get(0).terms().number() != view.grants().size() - 1) {
             return whyNotTrusted();
         }
         if (predatesRecovery()) {
             return whyOutdated();
         }
-        if (!members.contains(topic.owner())) {
+        if (!isMember(topic.owner())) {
             return "its owner " + topic.owner() + " has left the exchange with all its keys, so use another topic";
         }
         if (!leaversWithTheKey().isEmpty()) {
             return "its key has left the exchange with " + String.join(" and ", leaversWithTheKey()) + ", so "
                     + topic.owner() + " must state the readers again, with `tally topic readers`";
         }
-        return latest == null ? whyNotHeld() : null;
+        TopicGrants.Grant last = grants.get(0);
+        if (last.isUsedUp()) {
+            return "revocations have used up its keys, so " + topic.owner()
+                    + " must state the readers again, with `tally topic readers`";
+        }
+        return latest != null || last.equals(owed) ? null : whyNotHeld(last);
     }
 
     /** Whether the objection to sealing is one that the owner is due to end with a new grant. */
     public boolean awaitsItsOwner() {
-        return !holder.secrets().isEmpty()
-                && members.contains(topic.owner())
+        return holder.mayOpenSecrets()
+                && isMember(topic.owner())
                 && (predatesRecovery() || !leaversWithTheKey().isEmpty());
     }
 
+    private boolean isMember(String name) {
+        return view.members().roster().memberNames().contains(name);
+    }
+
     private List<String> leaversWithTheKey() {
-        return latestGrant().stream()
-                .flatMap(grant -> grant.wrappedKeys().stream())
-                .map(KeyGrant.WrappedKey::member)
-                .filter(member -> !members.contains(member))
+        return grants.stream()
+                .limit(1)
+                .flatMap(grant -> grant.terms().holders().stream())
+                .filter(member -> !isMember(member))
                 .toList();
     }
 
     private boolean predatesRecovery() {
-        return (grants.isEmpty() ? 0 : grants.get(0).keyId().series().recovery()) < recovery;
+        return (grants.isEmpty() ? 0 : grants.get(0).terms().keyId().series().recovery())
+                < view.members().recovery();
     }
 
     private String whyOutdated() {
@@ -213,13 +201,23 @@ public final class TopicKeys implements RecordSealer {
                 + " under an authority key that this app does not trust. See docs/guides/encryption.md";
     }
 
-    private String whyNotHeld() {
-        return holder.secrets().isEmpty()
-                ? "this app's profile lacks its member's secret, which comes with a profile from `tally credential issue`"
-                : topic.owner() + " has not given the key to " + holder.member()
-                        + ", or has wrapped it for a secret that this app's profile lacks";
+    private String whyNotHeld(TopicGrants.Grant grant) {
+        String member = holder.judge.member();
+        if (!holder.mayOpenSecrets()) {
+            return KeyHolder.NO_PASS;
+        } else if (!grant.terms().holders().contains(member)) {
+            return topic.owner() + " has not given the key to " + member;
+        } else if (!holder.hasAPass()) {
+            return topic.owner() + " has wrapped the key for a secret that this app's profile lacks";
+        } else if (!holder.isListedIn(grant.terms(), topic)) {
+            return topic.owner() + " has not listed this app among the readers, as it must for a publisher too";
+        } else if (!holder.hasAPassThatCounts(grant.before(), view.members())) {
+            return KeyHolder.OUTDATED_PASS;
+        }
+        return owed != null ? "no node has handed this app its key yet" : topic.owner() + " has logged a spoilt grant";
     }
 
+    /** Only if it {@link #canSeal}. */
     @Override
     public byte[] seal(RecordOrigin origin, byte[] plain) {
         return Objects.requireNonNull(latest).seal(origin, plain);
@@ -228,44 +226,67 @@ public final class TopicKeys implements RecordSealer {
     /** P4: the key may have changed since the message was first sent. */
     @Override
     public byte @Nullable [] match(RecordOrigin origin, byte[] plain, Digest hash) {
-        return keys.values().stream()
-                .map(key -> key.match(origin, plain, hash))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        byte[] record = latest == null ? null : latest.match(origin, plain, hash);
+        for (TopicKeyId id : recalled) {
+            TopicKey key = record == null ? key(id) : null;
+            record = key == null ? record : key.match(origin, plain, hash);
+        }
+        return record != null
+                ? record
+                : recentKeys().stream()
+                        .map(key -> key.match(origin, plain, hash))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
     }
 
-    /** Whether a recovery may have lost the grant of a key that has sealed logged messages. */
-    public boolean mayLackLostKeys() {
-        return recovery > 0;
+    private List<TopicKey> recentKeys() {
+        List<TopicKey> keys = recent;
+        if (keys == null) {
+            keys = grants.stream()
+                    .map(TopicGrants.Grant::presentKey)
+                    .flatMap(last -> IntStream.range(0, Math.min(RECENT_STEPS, last.step() + 1))
+                            .mapToObj(back -> last.at(last.step() - back)))
+                    .flatMap(id -> Stream.ofNullable(key(id)))
+                    .toList();
+            recent = keys;
+        }
+        return keys;
+    }
+
+    /** Whether a message may be sealed under a key that {@link #match} does not try: an old step, or one that a recovery has lost. */
+    public boolean mayOverlookAKey() {
+        return view.members().recovery() > 0
+                || grants.size() < view.grants().size()
+                || grants.stream().anyMatch(grant -> grant.step() >= RECENT_STEPS);
     }
 
     /** Has {@link #match} try that key too. Returns false if the app cannot derive it. */
     public boolean recall(TopicKeyId id) {
-        TopicKey key = key(id);
-        if (key != null) {
-            keys.putIfAbsent(id, key);
+        boolean isAtHand = key(id) != null;
+        if (isAtHand) {
+            recalled.add(id);
         }
-        return key != null;
+        return isAtHand;
     }
 
     /** Without the topic's keys, nobody can tell which partition a guessed key would go to. */
     public int partitionFor(byte[] messageKey, int kafkasHash, TopicLayout layout) {
-        if (hasSecretOrder) {
+        if (view.hasSecretOrder()) {
             return orderOf(layout).partitionOf(kafkasHash % layout.partitionCount());
         }
         return (secretHashOf(messageKey).getInt() & Integer.MAX_VALUE) % layout.partitionCount();
     }
 
     public boolean knowsTheOrder() {
-        return !hasSecretOrder || partitioner != null;
+        return !view.hasSecretOrder() || partitioner != null;
     }
 
     /** Only if it {@link #knowsTheOrder}. */
     public PartitionOrder orderOf(TopicLayout layout) {
         if (order == null || !orderedPlacements.equals(layout.placements())) {
             orderedPlacements = layout.placements();
-            order = hasSecretOrder
+            order = view.hasSecretOrder()
                     ? PartitionOrder.sortedBy(
                             layout,
                             partition -> secretHashOf(
@@ -278,19 +299,5 @@ public final class TopicKeys implements RecordSealer {
 
     private ByteBuffer secretHashOf(byte[] bytes) {
         return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(bytes));
-    }
-
-    /** The last that the owner has signed. */
-    public Optional<KeyGrant.Terms> latestGrant() {
-        return grants.stream().findFirst();
-    }
-
-    @Nullable
-    TopicKey latest() {
-        return latest;
-    }
-
-    byte @Nullable [] partitioning() {
-        return partitioning;
     }
 }

@@ -18,7 +18,7 @@ import org.tallystick.ledger.roster.GroupTree;
 
 /**
  * A publisher may seal only while it has recent proof that its topic has no later key, so no node can keep it on one that a removed
- * reader has. A {@link NoLaterKeyCheck} is such proof. So is each acknowledgement, whose batch names the governance height that it was
+ * reader or a revoked app has. A {@link NoLaterKeyCheck} is such proof. So is each acknowledgement, whose batch names the governance height that it was
  * judged under, and a busy publisher therefore asks nobody.
  *
  * <p>A leader can name a height that is 10 s old, and date a batch 30 s ahead. With the lease that is 100 s, and two minutes are promised.
@@ -59,7 +59,7 @@ public final class KeyLease {
             wokeAtMicros = scheduler.now();
         }
         clockOffsetMicros = offsetMicros;
-        return watch.keys().objectionToSealing() == null
+        return watch.keys().canSeal()
                 && provenAtMicros >= wokeAtMicros
                 && scheduler.now() - provenAtMicros < LEASE_MICROS;
     }
@@ -70,6 +70,16 @@ public final class KeyLease {
             String objection = watch.keys().objectionToSealing();
             if (watch.isLost() || maySeal()) {
                 ready.run();
+            } else if (objection == null && watch.keys().owed() != null) {
+                watch.fetcher.tryOnce(error -> {
+                    if (maySeal()) {
+                        ready.run();
+                    } else if (error == null) {
+                        await(ready, failed);
+                    } else {
+                        failed.accept(error);
+                    }
+                });
             } else if (objection == null) {
                 await(ready, failed);
             } else {

@@ -5,7 +5,6 @@ import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICRO
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
@@ -25,6 +24,7 @@ public final class KeyWatch {
     static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     public final KeyLease lease;
+    final KeyFetcher fetcher;
 
     private final Scheduler scheduler;
     private final TopicDirectory topics;
@@ -47,7 +47,16 @@ public final class KeyWatch {
         this.topic = topic;
         this.keys = new TopicKeys(topic, catalog, topics.keyHolder);
         this.lease = new KeyLease(scheduler, topics, topic, this);
+        this.fetcher = new KeyFetcher(scheduler, topics, this::keys, () -> keys = keys.renewed());
         learn(catalog);
+        fetchAhead();
+    }
+
+    /** P5: the readers' nodes may be out of reach by the time that a message needs the key. */
+    private void fetchAhead() {
+        if (keys.owed() != null) {
+            fetcher.tryOnce(error -> {});
+        }
     }
 
     /** For a log that is still being read. */
@@ -63,7 +72,11 @@ public final class KeyWatch {
             readRecovery = catalog.recovery();
             readHeight = catalog.head().height();
             isLost = catalog.isLost(topic.firstPartition());
-            keys = keys.isAsIn(catalog) ? keys : new TopicKeys(topic, catalog, topics.keyHolder);
+            TopicKeys before = keys;
+            keys = keys.asIn(catalog);
+            if (!keys.equals(before)) {
+                fetchAhead();
+            }
         }
     }
 
@@ -108,8 +121,23 @@ public final class KeyWatch {
     }
 
     /** Calls back once a quorum of group 0 has shown that the log held no further key at this call. */
-    public void confirm(Runnable then, Consumer<ClientException> failed) {
+    void confirm(Runnable then, Consumer<ClientException> failed) {
         confirm(() -> true, then, failed);
+    }
+
+    /** Like {@link #confirm}, and the app then has every key that it is owed. */
+    public void gatherAllKeys(Runnable then, Consumer<ClientException> failed) {
+        confirm(() -> fetch(topics.routeTo(GroupTree.ROOT).requestDeadline(), () -> true, then, failed), failed);
+    }
+
+    private void fetch(long deadlineMicros, BooleanSupplier isWanted, Runnable then, Consumer<ClientException> failed) {
+        fetcher.persist(isWanted, deadlineMicros, error -> {
+            if (error == null) {
+                then.run();
+            } else {
+                failed.accept(error);
+            }
+        });
     }
 
     /** It calls nobody once it is not wanted. */
@@ -170,18 +198,24 @@ public final class KeyWatch {
                                 + "."));
             }
         };
+        Runnable fetch =
+                () -> fetch(deadlineMicros, () -> !keys.knowsTheOrder(), conclude, known::completeExceptionally);
+        if (keys.owed() != null) {
+            fetch.run();
+            return known;
+        }
         topics.governance.await(
                 catalog -> {
                     learn(topics.governance);
-                    return keys.knowsTheOrder();
+                    return keys.knowsTheOrder() || keys.owed() != null;
                 },
                 Assurance.QUORUM,
                 deadlineMicros,
                 (catalog, isConfirmed) -> {
                     if (keys.hasAnyGrant()) {
-                        conclude.run();
+                        fetch.run();
                     } else {
-                        awaitFirstGrant(conclude);
+                        awaitFirstGrant(fetch);
                     }
                 },
                 known::completeExceptionally);
@@ -190,49 +224,112 @@ public final class KeyWatch {
 
     /** True if the record's key is at hand, or a quorum has shown since the record came that the app cannot get it. */
     public boolean isSettled(SealedRecord record, long cameAtMicros) {
-        return !keys.lacksKeyOf(record) || confirmedAtMicros >= cameAtMicros;
+        return !keys.lacksKeyOf(record) || (confirmedAtMicros >= cameAtMicros && keys.owed() == null);
     }
 
-    /** Calls back once it {@link #isSettled}. P5: any one member of the record's group, or of group 0, can supply the key. */
+    /**
+     * Calls back once it {@link #isSettled}. P5: any one member of the record's group, or of group 0, can supply the grant. A key that the app
+     * has not stored takes a reader's node.
+     */
     public void awaitKey(
             SealedRecord record,
             int group,
             long deadlineMicros,
             BooleanSupplier isWanted,
             Consumer<@Nullable ClientException> then) {
-        long startMicros = scheduler.now();
-        var done = new CompletableFuture<@Nullable ClientException>();
-        Consumer<@Nullable ClientException> end = error -> {
-            if (done.complete(error)) {
+        new KeyWait(record, deadlineMicros, isWanted, then).start(group);
+    }
+
+    /** Reads the log and asks the nodes side by side, since either may be what is missing. */
+    private final class KeyWait {
+        private final long startMicros = scheduler.now();
+        private final SealedRecord record;
+        private final long deadlineMicros;
+        private final BooleanSupplier isWanted;
+        private final Consumer<@Nullable ClientException> then;
+        private boolean isFetching;
+        private boolean hasReadEnough;
+        private boolean isDone;
+
+        KeyWait(
+                SealedRecord record,
+                long deadlineMicros,
+                BooleanSupplier isWanted,
+                Consumer<@Nullable ClientException> then) {
+            this.record = record;
+            this.deadlineMicros = deadlineMicros;
+            this.isWanted = isWanted;
+            this.then = then;
+        }
+
+        void start(int group) {
+            fetchIfOwed();
+            Consumer<Catalog> ifUnconfirmed = takesUnconfirmed ? catalog -> onRead() : null;
+            topics.governance.await(
+                    catalog -> isOverWith(topics.governance),
+                    Assurance.QUORUM,
+                    deadlineMicros,
+                    (catalog, isConfirmed) -> {
+                        if (!isOverWith(topics.governance) && isConfirmed) {
+                            confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
+                        }
+                        onRead();
+                    },
+                    ifUnconfirmed,
+                    this::end);
+            if (group != GroupTree.ROOT) {
+                topics.follower(group)
+                        .await(
+                                catalog -> isOverWith(topics.follower(group)),
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> onRead(),
+                                ifUnconfirmed,
+                                this::end);
+            }
+        }
+
+        private boolean lacksIt() {
+            return !isDone && isWanted.getAsBoolean() && keys.lacksKeyOf(record);
+        }
+
+        private boolean isOverWith(GovernanceReader reader) {
+            learn(reader);
+            fetchIfOwed();
+            return !lacksIt();
+        }
+
+        private void onRead() {
+            hasReadEnough = true;
+            goOn();
+        }
+
+        private void goOn() {
+            fetchIfOwed();
+            if (!lacksIt() || (hasReadEnough && !isFetching)) {
+                end(null);
+            }
+        }
+
+        private void fetchIfOwed() {
+            if (!isFetching && keys.owed() != null && lacksIt()) {
+                isFetching = true;
+                fetch(
+                        deadlineMicros,
+                        this::lacksIt,
+                        () -> {
+                            isFetching = false;
+                            goOn();
+                        },
+                        this::end);
+            }
+        }
+
+        private void end(@Nullable ClientException error) {
+            if (!isDone) {
+                isDone = true;
                 then.accept(error);
             }
-        };
-        Consumer<Catalog> ifUnconfirmed = takesUnconfirmed ? catalog -> end.accept(null) : null;
-        Predicate<GovernanceReader> isOver = reader -> {
-            learn(reader);
-            return done.isDone() || !isWanted.getAsBoolean() || !keys.lacksKeyOf(record);
-        };
-        topics.governance.await(
-                catalog -> isOver.test(topics.governance),
-                Assurance.QUORUM,
-                deadlineMicros,
-                (catalog, isConfirmed) -> {
-                    if (!isOver.test(topics.governance) && isConfirmed) {
-                        confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
-                    }
-                    end.accept(null);
-                },
-                ifUnconfirmed,
-                end);
-        if (group != GroupTree.ROOT) {
-            topics.follower(group)
-                    .await(
-                            catalog -> isOver.test(topics.follower(group)),
-                            Assurance.NONE,
-                            deadlineMicros,
-                            (catalog, isConfirmed) -> end.accept(null),
-                            ifUnconfirmed,
-                            end);
         }
     }
 }

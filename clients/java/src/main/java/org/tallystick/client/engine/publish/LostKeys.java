@@ -15,7 +15,7 @@ import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** P4: a key whose grant a recovery has lost is named only by the records that it sealed. A proof has only their hashes, so they are fetched. */
+/** P4: a key of an old step, or whose grant a recovery has lost, is found only by the records that it sealed. A proof has only their hashes, so they are fetched. */
 final class LostKeys {
     private LostKeys() {}
 

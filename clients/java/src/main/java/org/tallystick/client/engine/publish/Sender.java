@@ -487,9 +487,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                         "Its number is taken, and the keys to compare it with cannot be read"));
             }
         };
-        watch.confirm(
+        watch.gatherAllKeys(
                 () -> {
-                    if (watch.keys().mayLackLostKeys() && sequencer.conflictingWith(logged) != null) {
+                    if (watch.keys().mayOverlookAKey() && sequencer.conflictingWith(logged) != null) {
                         LostKeys.recall(from, logged.proof(), watch, compare, giveUp);
                     } else {
                         compare.run();

@@ -13,6 +13,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.node.local.ExchangeFolder;
 
 /**
@@ -26,7 +27,7 @@ final class ReceiptOpener {
     /** The first caller's client reads the keys of all topics. */
     synchronized CompletableFuture<Void> load(TallyClient client, ExchangeFolder exchange) {
         if (loaded == null) {
-            ClientProfile reader = exchange.issue(0, "auditor");
+            ClientProfile reader = exchange.issue(0, Courier.NAME);
             var holder =
                     new KeyHolder(new Identity(reader.roster(), reader.credential(), reader.keys(), reader.keyring()));
             loaded = client.governance().read(catalog -> {

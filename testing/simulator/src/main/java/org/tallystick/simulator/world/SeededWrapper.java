@@ -1,4 +1,4 @@
-package org.tallystick.simulator.app;
+package org.tallystick.simulator.world;
 
 import java.util.random.RandomGenerator;
 import org.bouncycastle.crypto.InvalidCipherTextException;

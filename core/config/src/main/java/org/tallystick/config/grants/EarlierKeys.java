@@ -1,4 +1,4 @@
-package org.tallystick.client.engine.keys;
+package org.tallystick.config.grants;
 
 import com.google.crypto.tink.subtle.AesSiv;
 import java.security.GeneralSecurityException;
@@ -12,17 +12,19 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.TopicKeyId;
 
 /**
- * What a grant holds under its new key, so that this one key opens the topic's whole history.
+ * What a grant holds under its first key, so that any key of its chain opens the topic's whole history.
  *
  * @param partitioning hashes the keys of messages, and never changes
- * @param previous the key of the grant before
  * @param seeds of series that have ended. They open even the messages whose grant a recovery has lost
  */
-record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKeyId.Series, byte[]> seeds) {
-    byte[] encryptUnder(TopicKey key) {
+public record EarlierKeys(byte[] partitioning, @Nullable Previous previous, Map<TopicKeyId.Series, byte[]> seeds) {
+    /** The whole chain of the grant before. Publishers leave it within two minutes, whatever is revoked meanwhile. */
+    public record Previous(TopicKeyId id, byte[] lastKey) {}
+
+    byte[] encryptUnder(KeyChain key) {
         var out = new ByteWriter().raw(partitioning).bool(previous != null);
         if (previous != null) {
-            out.put(previous.id).raw(previous.secret);
+            out.put(previous.id).raw(previous.lastKey);
         }
         out.u16(seeds.size());
         seeds.forEach((series, seed) -> out.put(series).raw(seed));
@@ -34,7 +36,7 @@ record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKe
     }
 
     /** Null if the owner has signed something else. */
-    static @Nullable EarlierKeys decrypt(byte[] encrypted, TopicKey key) {
+    public static @Nullable EarlierKeys decrypt(byte[] encrypted, KeyChain key) {
         try {
             return ByteReader.decode(cipherOf(key).decryptDeterministically(encrypted, new byte[0]), EarlierKeys::read);
         } catch (GeneralSecurityException | MalformedException e) {
@@ -44,7 +46,7 @@ record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKe
 
     private static EarlierKeys read(ByteReader in) {
         byte[] partitioning = in.raw(KeyWrapping.KEY_BYTES);
-        TopicKey previous = in.optional(key -> new TopicKey(TopicKeyId.read(key), key.raw(KeyWrapping.KEY_BYTES)));
+        Previous previous = in.optional(key -> new Previous(TopicKeyId.read(key), key.raw(KeyWrapping.KEY_BYTES)));
         var seeds = new HashMap<TopicKeyId.Series, byte[]>();
         for (int left = in.u16(); left > 0; left--) {
             seeds.put(TopicKeyId.Series.read(in), in.raw(KeyWrapping.KEY_BYTES));
@@ -52,10 +54,10 @@ record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKe
         return new EarlierKeys(partitioning, previous, seeds);
     }
 
-    private static AesSiv cipherOf(TopicKey key) throws GeneralSecurityException {
+    private static AesSiv cipherOf(KeyChain key) throws GeneralSecurityException {
         return new AesSiv(new ByteWriter()
-                .raw(KeyWrapping.derive(key.secret, "earlier-keys-mac", key.id))
-                .raw(KeyWrapping.derive(key.secret, "earlier-keys", key.id))
+                .raw(KeyWrapping.derive(key.keyAt(0), "earlier-keys-mac", key.id()))
+                .raw(KeyWrapping.derive(key.keyAt(0), "earlier-keys", key.id()))
                 .toArray());
     }
 }

@@ -1,0 +1,77 @@
+package org.tallystick.config;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.Member;
+
+/**
+ * What a member's nodes need in order to hand apps the keys of encrypted topics. All of them can use the same file.
+ *
+ * @param authorities the keys that the secrets follow from, in their order
+ * @param trustedAuthorities as in {@link TopicKeyring}
+ */
+public record NodeSecrets(List<VerifyingKey> authorities, List<MemberSecret> secrets, Set<Member> trustedAuthorities) {
+    public static final NodeSecrets NONE = new NodeSecrets(List.of(), List.of(), Set.of());
+    public static final String FILE_NAME = "member.secret";
+
+    private static final String SECRETS = "memberSecrets";
+    private static final String ENCRYPTED = "encryptedMemberSecrets";
+    private static final String AUTHORITIES = "authorities";
+
+    public NodeSecrets {
+        authorities = List.copyOf(authorities);
+        secrets = List.copyOf(secrets);
+        trustedAuthorities = Set.copyOf(trustedAuthorities);
+    }
+
+    /** With the secret of each of these authority keys. */
+    public static NodeSecrets of(Digest exchange, List<SigningKey> authorities, Set<Member> trustedAuthorities) {
+        return new NodeSecrets(
+                authorities.stream().map(SigningKey::verifyingKey).toList(),
+                authorities.stream().map(key -> MemberSecret.of(exchange, key)).toList(),
+                trustedAuthorities);
+    }
+
+    public static Path fileBeside(Path nodeKeyFile) {
+        return nodeKeyFile.resolveSibling(FILE_NAME);
+    }
+
+    /** @throws ConfigException if the file is wrong, or open to other users */
+    public static NodeSecrets read(Path file, Supplier<char[]> passphrase) {
+        return JsonFile.read(KeyFile.requirePrivate(file), "member's secret", in -> {
+            List<VerifyingKey> authorities =
+                    in.sections(AUTHORITIES, one -> new VerifyingKey(one.hex("key", VerifyingKey.BYTES)));
+            int bytes = authorities.size() * KeyWrapping.KEY_BYTES;
+            return new NodeSecrets(
+                    authorities,
+                    MemberSecret.split(
+                            KeyEncryption.isUsedIn(in)
+                                    ? KeyEncryption.open(in, ENCRYPTED, bytes, passphrase)
+                                    : in.hex(SECRETS, bytes)),
+                    TopicKeyring.parseTrusted(in));
+        });
+    }
+
+    /** Without a passphrase they are written in the clear. */
+    public void write(Path file, char @Nullable [] passphrase) {
+        byte[] joined = MemberSecret.join(secrets);
+        ObjectNode json = passphrase == null
+                ? JsonFile.newObject().put(SECRETS, HexFormat.of().formatHex(joined))
+                : KeyEncryption.encrypt(joined, ENCRYPTED, passphrase);
+        authorities.forEach(
+                key -> json.withArrayProperty(AUTHORITIES).addObject().put("key", key.toString()));
+        JsonFile.writeSecret(file, TopicKeyring.addTrusted(json, trustedAuthorities));
+    }
+
+    static boolean isIn(ObjectNode json) {
+        return json.has(SECRETS) || json.has(ENCRYPTED);
+    }
+}
