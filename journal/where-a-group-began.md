@@ -1,5 +1,7 @@
 # Where a Kafka group without a commit began
 
+[A later page](naming-the-reading-connection.md) overturns this one.
+
 [GW-805](bugs/bug-gw-805.md), [CONN-1111](bugs/bug-conn-1111.md) and [CONN-1116](bugs/bug-conn-1116.md) are what is left of one problem. After a rebalance, a group with `latest` must be given the end at which it began, and one with `earliest` must not.
 The gateway tells them apart by host, client ID and time, and each such guess has bred a bug. A model that had written none of it looked for one rule that rests on a stored fact. There is none.
 

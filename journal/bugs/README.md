@@ -828,7 +828,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1702](bug-gw-1702.md) | GW-1702: a monitor that asked for the oldest offset made a group skip records |
 | [bug-gw-1703](bug-gw-1703.md) | GW-1703: a static librdkafka member died after a long outage |
 | [bug-conn-1606](bug-conn-1606.md) | CONN-1606: MirrorMaker logged records twice if no gateway ran for a while |
-| [bug-lib-1701](bug-lib-1701.md) | LIB-1701: a gateway's restart stops a native reader of another topic (open) |
+| [bug-lib-1701](bug-lib-1701.md) | LIB-1701: a gateway's restart stops a native reader of another topic |
 | [bug-conn-1602](bug-conn-1602.md) | CONN-1602: a group's generation fell at a takeover |
 | [bug-lib-1601](bug-lib-1601.md) | LIB-1601: a native reader was kept out of a topic that its name's Kafka group had never read |
 | [bug-lib-1602](bug-lib-1602.md) | LIB-1602: after a takeover, a native reader started beside Kafka's consumers |

@@ -21,4 +21,4 @@
 But a consumer with `latest` that is replaced while its gateway is down looks the same if each process has its own ID. It went on at offset 22 in place of 11. That is the more common story, so the change was dropped.
 `ResumedOffsetsTest#aGroupWhoseConsumerIsReplacedWhileItsGatewayIsDownSkipsNothing` keeps it.
 
-**No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.
+**The rest was fixed later,** by [naming the reading connection](../naming-the-reading-connection.md). A successor is told of no offset, and is sent back only if it begins at the end. The marked test passes, and so does the one of the replaced consumer.

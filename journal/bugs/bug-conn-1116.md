@@ -10,7 +10,7 @@
 
 **The cause, by reading.** For 30 s, `StartWatch` lowers a group's note to the lowest offset at which any connection with its host and client ID has begun. Both clients have the default ID `rdkafka`.
 
-**State.** It is open, and is the cost of the fix of [CONN-1111](bug-conn-1111.md). No fix has been tried. No fetch shows which of two clients of one name is the group's, so the gateway errs towards reading again.
+**At first** it stayed open, as the cost of the fix of [CONN-1111](bug-conn-1111.md). No fix has been tried. No fetch shows which of two clients of one name is the group's, so the gateway errs towards reading again.
 `StartWatchTest#aLateStrangerThatReadsFromTheStartSetsNoGroupBack` is marked as expected to fail.
 
-**No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.
+**Fix.** Only a connection that has named the group counts, after [naming the reading connection](../naming-the-reading-connection.md). The test is `GroupStartsTest#aStrangerThatReadsFromTheStartSetsNoGroupBack`.

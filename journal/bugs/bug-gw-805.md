@@ -27,4 +27,4 @@ The note goes with the partition's first commit, or when the group's last consum
 **What no gateway can know.** A consumer that has looked up an end above 0 and has not fetched yet has sent the same bytes as one with `earliest` that has measured its lag. So a group counts as begun from its first fetch.
 Where two groups of one host and client ID are told of no offset and only one fetches, nothing shows which, and neither is noted.
 
-**No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.
+**The rest was fixed later,** by [naming the reading connection](../naming-the-reading-connection.md), which replaced `StartWatch`. The tests are in `GroupStartsTest`: `#aGroupGoesOnWhereItBeganThoughAnotherOfItsHostAndClientIdNeverFetches` and `#aGroupThatHadOnlyLookedUpTheEndIsSentBackThereBeforeItIsServed`.

@@ -32,3 +32,5 @@ The marked one at first failed for a wrong reason: its consumer began at the end
 
 **Cost.** A gateway with consumers asks a quorum one more question every 2 s. Under a name that Kafka's consumers have used, a native reader takes two writes and up to 6 s longer to start, and its app one more publisher ID.
 A lone reader writes a brief register every 6 s for each topic, under a further ID. Its `close` waits for one more write, and its `resume` for 8 s if those registers' nodes are down. Another kind follows a dead one only after 22 s.
+
+**The rest was fixed later,** by [a lease for every kind of reader](../one-lease-for-all-readers.md), which replaced the roll call. `OneKindOfReaderTest` has the starts at the same moment, the member that never asks for its offsets, and the lone reader that is cut off.

@@ -70,6 +70,7 @@ final class GroupMembership {
     private final Register register;
     private final SavedPositions positions;
     private final LeaseLength leaseLength;
+    private final KafkaWatch kafkas;
     private final Thread thread;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Runnable stop;
@@ -92,9 +93,6 @@ final class GroupMembership {
     private long saveAtNanos = System.nanoTime();
     private @Nullable Write writing;
 
-    /** Since it last lost its partitions. */
-    private boolean hasCalledTheRoll;
-
     /** Whether another's long lease is half over. It then gets the next turns, until it is nearly over. */
     private boolean isAnotherOverdue;
 
@@ -113,6 +111,7 @@ final class GroupMembership {
         this.otherwise = otherwise;
         register = registerOf(client, group, topic);
         positions = new SavedPositions(client, group, onWarning, this::requireLeases);
+        kafkas = new KafkaWatch(client, group, topic);
         leaseLength = new LeaseLength(client);
         thread = new Thread(this::run, "tallystick-group");
         thread.setDaemon(true);
@@ -260,9 +259,9 @@ final class GroupMembership {
 
     private void beat() throws InterruptedException, ExecutionException {
         Topic found = client.knownTopic(topic).get();
-        if (!hasCalledTheRoll) {
+        if (!leases.areValid()) {
+            // A subscriber that is bound to be refused writes nothing, which would hold up Kafka's consumers.
             requireNoKafkaConsumers();
-            hasCalledTheRoll = true;
         }
         if (!hasStarts) {
             positions.begin(found, otherwise).get();
@@ -277,7 +276,6 @@ final class GroupMembership {
         BitSet listed = before.partitionsOf(id);
         if (leases.held().stream().anyMatch(index -> !listed.get(index))) {
             leases.loseAll(dropped());
-            hasCalledTheRoll = false;
             beatAtNanos = System.nanoTime();
             return;
         }
@@ -310,6 +308,9 @@ final class GroupMembership {
         long beganAtMillis = System.currentTimeMillis();
         leases.endWithin(lease);
         register.replace(version, after.encode()).get();
+        if (!leases.areValid()) {
+            requireNoKafkaConsumers();
+        }
         leases.renew(beganAtNanos, beganAtMillis, lease, after.shareOf(id));
 
         takeUp(
@@ -326,9 +327,13 @@ final class GroupMembership {
     }
 
     private void requireNoKafkaConsumers() throws InterruptedException, ExecutionException {
-        var reading = new RollCall.Reading(group, topic);
-        if (RollCall.isReadByKafkasConsumers(client, reading).get()) {
-            throw reading.refusalForKafkasConsumers();
+        try {
+            kafkas.awaitAbsence().get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof KafkaWatch.RivalSeen rival) {
+                throw rival.refusal;
+            }
+            throw e;
         }
     }
 
@@ -423,7 +428,6 @@ final class GroupMembership {
 
     private void withdraw() throws InterruptedException, ExecutionException {
         leases.loseAll(dropped());
-        hasCalledTheRoll = false;
         Register.Version version = look();
         GroupAssignment before = GroupAssignment.decode(version.value());
         GroupAssignment after = before.without(entry -> entry.subscriber() == id);

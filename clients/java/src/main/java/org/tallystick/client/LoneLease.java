@@ -1,20 +1,21 @@
 package org.tallystick.client;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.KafkaWatch.RivalSeen;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /**
  * Keeps a lone reader and the other kinds of reader of its name out of each other's way. The reader has an entry in the topic's {@link
  * GroupAssignment} that holds every partition, which shared groups and the gateway heed. A lone successor replaces that entry at once.
  *
- * <p>P5 lets a lone reader go on without a quorum, so it needs no lease to read. Only the sight of a rival stops it.
+ * <p>Its subscriber hands nothing of the topic over while the lease has lapsed, since another kind may have begun by then.
  */
 final class LoneLease {
     private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
@@ -24,13 +25,14 @@ final class LoneLease {
     /** Subscribers of format level 2 take every lease for one of {@link PartitionLeases#LENGTH}. */
     private static final Duration BEAT = Duration.ofSeconds(6);
 
-    /** For each question and write. Nodes that take longer renew no shared group's leases either. */
+    /** For each question and write of a renewal. Nodes that take longer renew no shared group's leases either. */
     private static final Duration PATIENCE = PartitionLeases.LENGTH;
 
     private static final Duration LOOK = Duration.ofMillis(500);
 
-    private final TallyClient client;
-    private final RollCall.Reading reading;
+    private final String group;
+    private final String topic;
+    private final KafkaWatch kafkas;
     private final int partitionCount;
     private final Subscriber subscriber;
     private final Register register;
@@ -39,45 +41,77 @@ final class LoneLease {
     private CompletableFuture<?> turn = CompletableFuture.completedFuture(null);
 
     private @Nullable Version written;
-    private long writtenAtNanos;
 
-    /** Whether its last renewal failed at first, as it does while another lone reader renews the entry too. */
-    private boolean isContested;
+    /** When it last replaced another lone reader's entry. That one counts on its lease until it renews it. */
+    private long replacedAtNanos = System.nanoTime() - LENGTH.toNanos();
 
+    private boolean hasWarned;
+
+    private volatile @Nullable Moment renewedAt;
     private volatile boolean isEnded;
 
-    /** Tells a rival apart from a failure to find out. */
-    private static final class RivalSeen extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        final ClientException refusal;
-
-        RivalSeen(ClientException refusal) {
-            this.refusal = refusal;
+    /** The monotonic clock stands still while the machine is suspended, and the wall clock can be set back. So both must agree. */
+    private record Moment(long nanos, long millis) {
+        boolean isWithinALease() {
+            return System.nanoTime() - nanos < LENGTH.toNanos()
+                    && System.currentTimeMillis() - millis < LENGTH.toMillis();
         }
     }
 
     LoneLease(TallyClient client, String group, TopicLayout topic, Subscriber subscriber) {
-        this.client = client;
-        this.reading = new RollCall.Reading(group, topic.name());
+        this.group = group;
+        this.topic = topic.name();
+        this.kafkas = new KafkaWatch(client, group, topic.name());
         this.partitionCount = topic.partitionCount();
         this.subscriber = subscriber;
         this.register = GroupMembership.registerOf(client, group, topic.name());
     }
 
-    /** Fails only if another kind of reader is at work. Otherwise the entry is renewed for as long as the subscriber reads the topic. */
+    /** Fails if another kind of reader is at work. Otherwise the entry is renewed for as long as the subscriber reads the topic. */
     CompletableFuture<Void> take() {
-        return inTurn().thenRun(this::beatLater);
+        return inTurn(this::renew).thenRun(() -> {
+            subscriber.readOnlyUnder(this);
+            beatLater();
+        });
     }
 
-    boolean isFor(String topic) {
-        return reading.topic().equals(topic);
+    /** Call it once the reader has saved. The gateway heeds no lease of a name that has never been saved under. */
+    CompletableFuture<Void> confirm() {
+        return inTurn(kafkas::awaitAbsence);
+    }
+
+    boolean isFor(String name) {
+        return topic.equals(name);
+    }
+
+    String topic() {
+        return topic;
+    }
+
+    boolean isValid() {
+        Moment last = renewedAt;
+        return last != null && last.isWithinALease();
     }
 
     private void beatLater() {
-        after(BEAT, () -> subscriber.isReading(reading.topic()))
-                .thenAccept(isReading -> (isReading ? inTurn() : CompletableFuture.<Void>completedFuture(null))
+        after(isValid() ? BEAT : LOOK, () -> subscriber.isReading(topic))
+                .thenAccept(isReading -> (isReading
+                                ? inTurn(() -> renew().exceptionallyCompose(this::unlessPassing))
+                                : CompletableFuture.<Void>completedFuture(null))
                         .whenComplete((renewed, error) -> onBeat(error)));
+    }
+
+    private CompletableFuture<Void> unlessPassing(Throwable error) {
+        if (error.getCause() instanceof RivalSeen) {
+            return CompletableFuture.failedFuture(error);
+        }
+        boolean warns = !hasWarned && !isValid();
+        hasWarned |= warns;
+        LOG.log(
+                warns ? System.Logger.Level.WARNING : System.Logger.Level.DEBUG,
+                "The reader '" + group + "' cannot renew its lease on " + topic + ", and reads only while it has one: "
+                        + Objects.requireNonNullElse(error.getCause(), error));
+        return CompletableFuture.completedFuture(null);
     }
 
     private void onBeat(@Nullable Throwable error) {
@@ -85,7 +119,7 @@ final class LoneLease {
             return;
         }
         if (error != null && error.getCause() instanceof ClientException refusal) {
-            subscriber.stopReading(reading.topic(), refusal);
+            subscriber.stopReading(topic, refusal);
         }
         if (error != null || subscriber.isClosed()) {
             giveBack();
@@ -94,14 +128,10 @@ final class LoneLease {
         }
     }
 
-    private synchronized CompletableFuture<Void> inTurn() {
-        CompletableFuture<Void> next = turn.thenCompose(free -> renew()).exceptionally(error -> {
-            if (error.getCause() instanceof RivalSeen rival) {
-                throw rival.refusal;
-            }
-            LOG.log(System.Logger.Level.DEBUG, "The reader '" + reading.group() + "' goes on without a lease.", error);
-            return null;
-        });
+    private synchronized CompletableFuture<Void> inTurn(Supplier<CompletableFuture<Void>> step) {
+        CompletableFuture<Void> next = turn.thenCompose(free -> step.get())
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        error.getCause() instanceof RivalSeen rival ? rival.refusal : error));
         turn = next.exceptionally(error -> null);
         return next;
     }
@@ -111,26 +141,13 @@ final class LoneLease {
             return CompletableFuture.completedFuture(null);
         }
         Version last = written;
-        if (last != null && System.nanoTime() - writtenAtNanos < LENGTH.toNanos()) {
-            isContested = false;
-            return writeAfter(last).exceptionallyCompose(error -> {
-                isContested = true;
-                // Another lone reader may have replaced the entry and given it back, which lets any kind in.
-                return callTheRollAndEnter();
-            });
-        }
-        return callTheRollAndEnter();
-    }
-
-    private CompletableFuture<Void> callTheRollAndEnter() {
-        return RollCall.isReadByKafkasConsumers(client, reading)
-                .orTimeout(PATIENCE.plus(RollCall.PATIENCE).toNanos(), TimeUnit.NANOSECONDS)
-                .thenCompose(isRead -> {
-                    if (isRead) {
-                        throw new RivalSeen(reading.refusalForKafkasConsumers());
-                    }
-                    return enter(null, 0);
-                });
+        return last != null && isValid()
+                ? writeAfter(last)
+                        .exceptionallyCompose(error -> error.getCause() instanceof RivalSeen
+                                ? CompletableFuture.failedFuture(error)
+                                : enter(null, 0))
+                // A reader that is bound to be refused writes nothing, which would hold up Kafka's consumers.
+                : kafkas.awaitAbsence().thenCompose(absent -> enter(null, 0));
     }
 
     /** @param watched the subscribers' entries as they were first seen, if it is waiting to learn whether those have died */
@@ -143,15 +160,16 @@ final class LoneLease {
             GroupAssignment found = GroupAssignment.decode(version.value());
             if (found.loneReader().isEmpty() && !found.entries().isEmpty()) {
                 if (watched != null && !watched.entries().containsAll(found.entries())) {
-                    throw new RivalSeen(new ClientException(
-                            Failure.FENCED,
-                            "Subscribers share " + reading.topic() + " as the group '" + reading.group()
-                                    + "'. Let one kind of reader use the name: stop them, or join them."));
+                    throw new RivalSeen("Subscribers share " + topic + " as the group '" + group
+                            + "'. Let one kind of reader use the name: stop them, or join them.");
                 }
                 long seenAtNanos = watched == null ? System.nanoTime() : sinceNanos;
                 if (System.nanoTime() - seenAtNanos <= found.silence().toNanos()) {
                     return after(LOOK, () -> enter(found, seenAtNanos));
                 }
+            }
+            if (found.loneReader().isPresent() && (written == null || written.writes() != version.writes())) {
+                replacedAtNanos = System.nanoTime();
             }
             return writeAfter(version)
                     .exceptionallyCompose(error -> PositionStore.isOvertaken(error)
@@ -161,18 +179,23 @@ final class LoneLease {
     }
 
     private CompletableFuture<Void> writeAfter(Version last) {
-        long beganAtNanos = System.nanoTime();
+        var began = new Moment(System.nanoTime(), System.currentTimeMillis());
         long beat = GroupAssignment.Entry.beatOf(last.writes() + 1, LENGTH);
         return patiently(register.replace(
                         last,
                         GroupAssignment.ofALoneReader(partitionCount, beat).encode()))
-                .thenAccept(own -> {
+                .thenCompose(own -> {
                     written = own;
-                    writtenAtNanos = beganAtNanos;
+                    return isValid() ? CompletableFuture.completedFuture(null) : kafkas.awaitAbsence();
+                })
+                .thenRun(() -> {
+                    renewedAt = began;
+                    hasWarned = false;
+                    subscriber.onLeaseChanged();
                 });
     }
 
-    /** It never fails, since an entry that is left behind lapses. It leaves the entry to any other lone reader that renews it. */
+    /** It never fails, since an entry that is left behind lapses. It leaves one on which another lone reader may still count. */
     CompletableFuture<?> giveBack() {
         return end(true);
     }
@@ -185,8 +208,10 @@ final class LoneLease {
     private synchronized CompletableFuture<?> end(boolean freesTheName) {
         if (!isEnded) {
             isEnded = true;
+            subscriber.readWithout(this);
             turn = turn.thenCompose(free -> {
                         Version last = written;
+                        boolean isContested = System.nanoTime() - replacedAtNanos < LENGTH.toNanos();
                         return last == null || isContested || !freesTheName
                                 ? CompletableFuture.completedFuture(null)
                                 : patiently(register.replace(last, GroupAssignment.EMPTY.encode()));
@@ -197,8 +222,9 @@ final class LoneLease {
         return turn;
     }
 
-    private static <T> CompletableFuture<T> patiently(CompletableFuture<T> call) {
-        return call.orTimeout(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+    /** The first entry has as long as the client gives any request. */
+    private <T> CompletableFuture<T> patiently(CompletableFuture<T> call) {
+        return written == null ? call : call.orTimeout(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private static <T> CompletableFuture<T> after(Duration pause, Supplier<CompletableFuture<T>> step) {

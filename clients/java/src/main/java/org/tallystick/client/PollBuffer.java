@@ -48,6 +48,7 @@ final class PollBuffer {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition hasNews = lock.newCondition();
     private final Runnable onFullnessChanged;
+    private final Predicate<String> isHeldBack;
     private final Deque<Item> items = new ArrayDeque<>();
 
     /** What had arrived for a partition when it was paused. It does not count towards being full. */
@@ -58,7 +59,9 @@ final class PollBuffer {
     private boolean isPaused;
     private boolean isClosed;
 
-    PollBuffer(Runnable onFullnessChanged) {
+    /** @param isHeldBack of a topic. Call {@link #lookAgain} when that is no longer so */
+    PollBuffer(Runnable onFullnessChanged, Predicate<String> isHeldBack) {
+        this.isHeldBack = isHeldBack;
         this.onFullnessChanged = onFullnessChanged;
     }
 
@@ -109,6 +112,10 @@ final class PollBuffer {
         change(() -> isPaused = paused);
     }
 
+    void lookAgain() {
+        change(() -> {});
+    }
+
     void close() {
         change(() -> isClosed = true);
     }
@@ -142,7 +149,10 @@ final class PollBuffer {
     }
 
     private boolean hasNext() {
-        return !items.isEmpty() && (!isPaused || items.element().isStop());
+        Item next = items.peek();
+        return next != null
+                && (next.isStop()
+                        || !(isPaused || isHeldBack.test(next.topicPartition().topic())));
     }
 
     private void awaitNews(long nanos) {

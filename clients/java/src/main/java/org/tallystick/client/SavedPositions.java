@@ -117,7 +117,8 @@ public final class SavedPositions implements AutoCloseable {
      * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired or are not in the log, and {@code otherwise}
      * is the end or the latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
      *
-     * <p>It fails with {@link Failure#FENCED} while a shared group or Kafka's consumers read the topic under this name.
+     * <p>It fails with {@link Failure#FENCED} while a shared group or Kafka's consumers read the topic under this name. The subscriber
+     * pauses whenever it has been unable to renew its lease on that name for 20 s.
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
         reopen();
@@ -127,7 +128,7 @@ public final class SavedPositions implements AutoCloseable {
                 leases.stream().filter(one -> one.isFor(topic.name())).toList();
         leases.add(lease);
         return lease.take()
-                .thenCompose(taken -> resume(subscriber, topic, otherwise, requireOpen))
+                .thenCompose(taken -> resume(subscriber, topic, otherwise, lease, requireOpen))
                 .whenComplete((resumed, error) -> end(
                         error == null ? earlier : List.of(lease),
                         earlier.isEmpty() ? LoneLease::giveBack : LoneLease::handOn));
@@ -139,10 +140,12 @@ public final class SavedPositions implements AutoCloseable {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise, Runnable requireOpen) {
+    private CompletableFuture<Void> resume(
+            Subscriber subscriber, Topic topic, Start otherwise, LoneLease lease, Runnable requireOpen) {
         return client.confirmLayout(topic).thenCompose(whole -> {
             List<TopicPartition> partitions = partitionsOf(whole);
             return takeUp(whole, partitions, otherwise, requireOpen)
+                    .thenCompose(stored -> lease.confirm().thenApply(confirmed -> stored))
                     .thenCompose(stored -> StartFinder.forAll(
                                     partitions, partition -> subscriber.seek(partition, stored.startIn(partition)))
                             .thenCompose(sought -> subscriber.follow(whole, stored::startIn)));

@@ -28,7 +28,8 @@ public final class Subscriber implements AutoCloseable {
     private final TallyClient client;
     private final EngineDriver driver;
     private final @Nullable MessageHandler handler;
-    private final PollBuffer buffer = new PollBuffer(this::updateFlow);
+    private final List<LoneLease> leases = new CopyOnWriteArrayList<>();
+    private final PollBuffer buffer = new PollBuffer(this::updateFlow, this::lacksItsLease);
     private final Runnable closer = buffer::close;
     private final Map<TopicPartition, Position> positions = new ConcurrentHashMap<>();
 
@@ -51,7 +52,8 @@ public final class Subscriber implements AutoCloseable {
         client.whenClosed(closer);
         driver.submit(() -> {
             engine = driver.engine.newSubscriber(new Receiver());
-            engine.haltWhile(partition -> isClosed || takesNothing() || paused.contains(partition));
+            engine.haltWhile(partition ->
+                    isClosed || takesNothing() || paused.contains(partition) || lacksItsLease(partition.topic()));
         });
     }
 
@@ -117,6 +119,33 @@ public final class Subscriber implements AutoCloseable {
         });
     }
 
+    /** From now on it hands over nothing of that topic, or behind that, unless a lease on it is valid. */
+    void readOnlyUnder(LoneLease lease) {
+        leases.add(lease);
+    }
+
+    void readWithout(LoneLease lease) {
+        if (leases.remove(lease)) {
+            onLeaseChanged();
+        }
+    }
+
+    void onLeaseChanged() {
+        buffer.lookAgain();
+        updateFlow();
+    }
+
+    private boolean lacksItsLease(String topic) {
+        boolean needsOne = false;
+        for (LoneLease lease : leases) {
+            if (lease.isFor(topic) && lease.isValid()) {
+                return false;
+            }
+            needsOne |= lease.isFor(topic);
+        }
+        return needsOne;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -180,11 +209,15 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * Tells whether silence may mean something other than that no message has come. It is true once a partition has stopped with an
-     * error, while no member serves one, while the members have more of one than has arrived, and while one waits to learn whether it has diverged. Paused partitions do not count.
+     * error, while no member serves one, while its reader lacks its lease, while the members have more of one than has arrived, and while one waits to learn whether it has diverged. Paused partitions do not count.
      */
     public CompletableFuture<Boolean> isHeldUp() {
-        return client.call(
-                () -> engine().isHeldUpOrBehind().thenApply(isBehind -> isBehind || !stoppedTopics.isEmpty()));
+        return client.call(() -> engine().isHeldUpOrBehind()
+                .thenApply(isBehind -> isBehind
+                        || !stoppedTopics.isEmpty()
+                        || leases.stream()
+                                .map(LoneLease::topic)
+                                .anyMatch(topic -> lacksItsLease(topic) && engine().isReading(topic))));
     }
 
     public void pause(TopicPartition partition) {

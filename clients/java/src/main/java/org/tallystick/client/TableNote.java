@@ -60,11 +60,6 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.FIRST_START, group, topic, "#");
     }
 
-    /** Kafka's consumers have gone on from the positions of the group's native reader. */
-    public static TableNote ofStartAfterAReader(String group) {
-        return new TableNote(Kind.FIRST_START, group, "", "");
-    }
-
     /** Like {@link #ofFirstStart}, for the group's present run. */
     public static TableNote ofRun(String group, String topic) {
         return new TableNote(Kind.RUN, group, topic, "");

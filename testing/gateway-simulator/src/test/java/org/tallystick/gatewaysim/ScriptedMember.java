@@ -47,9 +47,9 @@ final class ScriptedMember {
     static final long END = ListOffsetsRequest.LATEST_TIMESTAMP;
     static final long START = ListOffsetsRequest.EARLIEST_TIMESTAMP;
     static final long NO_OFFSET = -1;
+    static final int SESSION_MILLIS = 30_000;
 
     private static final String TOPIC = GatewayStory.TOPIC;
-    private static final int SESSION_MILLIS = 30_000;
 
     private final GatewayStory story;
     private final String group;

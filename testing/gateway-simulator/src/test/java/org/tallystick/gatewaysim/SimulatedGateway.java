@@ -95,6 +95,15 @@ final class SimulatedGateway {
 
     /** @param path what lies between the client and each of its connections */
     TallyClient connect(ClientProfile profile, UnaryOperator<Connection> path) {
+        return connect(profile, path, true);
+    }
+
+    /** For a client that still reaches the exchange when the gateway is cut off. */
+    TallyClient connectByAnotherRoute(UnaryOperator<Connection> path) {
+        return connect(profile, path, false);
+    }
+
+    private TallyClient connect(ClientProfile profile, UnaryOperator<Connection> path, boolean sharesItsRoute) {
         GroupContext context = simulation.exchange.context();
         return simulation.clients.connect(
                 profile,
@@ -103,6 +112,9 @@ final class SimulatedGateway {
                 inputs -> (group, member, receiver) -> {
                     var connection = new SimulatedConnection(
                             context.group(group), profile.credential().app(), member, on(inputs, receiver));
+                    if (!sharesItsRoute) {
+                        return path.apply(connection);
+                    }
                     connections.removeIf(SimulatedConnection::isClosed);
                     connections.add(connection);
                     if (isCutOff) {

@@ -2,7 +2,6 @@ package org.tallystick.gateway.groups;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +54,8 @@ final class ConsumerGroup {
 
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
 
-    /** Those of its topics in which its members have been told where to go on. */
-    private final Set<String> resumedTopics = new HashSet<>();
+    /** Those of its last assignment. */
+    private Set<String> topicsInUse = Set.of();
 
     final Introductions introductions = new Introductions();
 
@@ -121,20 +120,30 @@ final class ConsumerGroup {
         return Stream.concat(awaited.traces(), traces()).map(ConsumerTrace::id).toList();
     }
 
-    void onResumed(List<TopicPartition> partitions) {
-        Set<String> asked = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        assignedTopics().filter(asked::contains).forEach(resumedTopics::add);
-    }
-
     private Stream<String> assignedTopics() {
         return consumers.values().stream()
                 .flatMap(consumer -> consumer.assignedCounts().keySet().stream())
                 .distinct();
     }
 
-    /** The topics that its consumers may be reading. An empty name stands for any, as it is not known what they had at the last gateway. */
-    Stream<String> topicsInUse() {
-        return wasInherited ? Stream.of("") : resumedTopics.stream();
+    boolean mayBeReading(String topic) {
+        return topicsInUse.contains(topic);
+    }
+
+    /** Whether its consumers may still have the partitions that the last gateway gave them. */
+    boolean isInherited() {
+        return wasInherited;
+    }
+
+    /** Only this error makes every client give up the partitions that it has kept. It then joins again, and its group's run goes on. */
+    Errors dismiss(String memberId, long nowMillis) {
+        GroupConsumer consumer = consumers.get(memberId);
+        if (consumer != null) {
+            consumer.isDismissed = true;
+            remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+            onGone(consumer);
+        }
+        return Errors.UNKNOWN_MEMBER_ID;
     }
 
     int generation() {
@@ -388,10 +397,7 @@ final class ConsumerGroup {
                         .ifPresent(owner -> owner.assignment = share.assignment());
             }
             consumers.values().forEach(GroupConsumer::charge);
-            Set<String> assigned = assignedTopics().collect(Collectors.toSet());
-            // Consumers that have kept their partitions through a takeover need not ask where to go on.
-            resumedTopics.addAll(wasInherited ? assigned : Set.of());
-            resumedTopics.retainAll(assigned);
+            topicsInUse = assignedTopics().collect(Collectors.toSet());
             wasInherited = false;
         }
         if (state == State.STABLE) {

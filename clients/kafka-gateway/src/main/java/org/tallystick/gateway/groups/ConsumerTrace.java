@@ -1,7 +1,8 @@
 package org.tallystick.gateway.groups;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.RollCall;
+import org.tallystick.client.KafkaLease;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -11,6 +12,7 @@ record ConsumerTrace(long group, long id, long instanceId, int sessionMillis, in
         implements Encodable {
     static final int BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
 
+    private static final long WAITING_CLIENT = 0;
     private static final long GENERATION = 1;
 
     static ConsumerTrace of(GroupConsumer consumer) {
@@ -31,8 +33,16 @@ record ConsumerTrace(long group, long id, long instanceId, int sessionMillis, in
         return group == GENERATION;
     }
 
+    /** Without the clients that gateways of format level 3 listed as waiting for a native reader. */
+    static List<ConsumerTrace> allIn(byte[] note) {
+        return new ByteReader(note)
+                .repeat(note.length / BYTES, ConsumerTrace::read).stream()
+                        .filter(trace -> trace.group != WAITING_CLIENT)
+                        .toList();
+    }
+
     static long hashOf(@Nullable String name) {
-        return name == null ? 0 : RollCall.hashOf(name);
+        return name == null ? 0 : KafkaLease.hashOf(name);
     }
 
     static ConsumerTrace read(ByteReader in) {

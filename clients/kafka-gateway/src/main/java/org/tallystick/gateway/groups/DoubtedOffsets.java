@@ -84,9 +84,6 @@ final class DoubtedOffsets {
 
     /** Where a consumer goes on in these partitions. */
     CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, long origin) {
-        if (caller.hasJoined() && positions.isWithANativeReader()) {
-            firstStarts.put(TableNote.ofStartAfterAReader(group), 1);
-        }
         return findStarts(partitions, origin)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))

@@ -124,9 +124,13 @@ final class GroupConsumer {
                 .collect(Collectors.toMap(TopicPartition::topic, partition -> partition.partition() + 1, Math::max));
     }
 
-    /** Empty if the assignment is not a consumer's. */
     List<TopicPartition> assigned() {
-        if (!terms.protocolType().equals("consumer")) {
+        return partitionsIn(terms.protocolType(), assignment);
+    }
+
+    /** Empty if the assignment is not a consumer's. */
+    static List<TopicPartition> partitionsIn(String protocolType, byte[] assignment) {
+        if (!protocolType.equals("consumer")) {
             return List.of();
         }
         var partitions = new ArrayList<TopicPartition>();

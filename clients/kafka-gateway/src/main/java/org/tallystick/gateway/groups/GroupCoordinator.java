@@ -2,6 +2,7 @@ package org.tallystick.gateway.groups;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,9 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -55,7 +58,6 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.tallystick.client.CopyNotes;
 import org.tallystick.client.GroupPositions;
-import org.tallystick.client.RollCall.Reading;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -74,9 +76,9 @@ import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.gateway.wire.StepQueue;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.roster.Names;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
 public final class GroupCoordinator {
@@ -85,6 +87,7 @@ public final class GroupCoordinator {
     private static final String UNKNOWN_GROUP = "Dead";
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_RENEWAL_CHECK = 10;
+    private static final int TRIES_TO_TAKE_TOPICS = 3;
     private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
 
     /**
@@ -124,11 +127,10 @@ public final class GroupCoordinator {
 
     private final CommitOrder commitOrder = new CommitOrder();
     private final OfferedIds offeredIds = new OfferedIds();
-    private final WaitingClients waiters = new WaitingClients();
     private final OffsetStore offsetStore;
     private final CopiedTopics copiedTopics;
     private final FirstReads firstReads;
-    private final SharedGroups sharedGroups;
+    private final HeldTopics heldTopics;
     private final MovedGroups movedGroups;
     private final SessionClock clock;
     private final Future<?> ticks;
@@ -144,14 +146,9 @@ public final class GroupCoordinator {
         this.thread = thread;
         this.clock = new SessionClock(claim::isValid);
         this.order = new StepQueue(thread);
-        this.sharedGroups = new SharedGroups(app, waiters, this::storeConsumers, thread);
-        this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
-        this.firstReads = new FirstReads(
-                app,
-                offsetStore,
-                this::activeGroup,
-                name -> activeGroup(name).endGeneration(clock.nowMillis()),
-                thread);
+        this.heldTopics = new HeldTopics(app, claim, this::endGeneration, thread);
+        this.offsetStore = new OffsetStore(app, claim, thread);
+        this.firstReads = new FirstReads(app, offsetStore, this::activeGroup, this::endGeneration, thread);
         this.movedGroups = new MovedGroups(offsetStore, thread);
         this.copiedTopics = new CopiedTopics(
                 app,
@@ -165,7 +162,7 @@ public final class GroupCoordinator {
     /** Call it on its thread, once the claim is lost. */
     public void close() {
         ticks.cancel(false);
-        sharedGroups.close();
+        heldTopics.close();
         awaited.values().forEach(consumers -> consumers.releaseHeartbeats(Errors.NOT_COORDINATOR));
         groups.values().forEach(group -> group.dissolve(clock.nowMillis()));
     }
@@ -219,7 +216,7 @@ public final class GroupCoordinator {
         tickedAtMillis = nowMillis;
         firstReads.onTick(claim.isValid());
         if (!claim.isValid()) {
-            sharedGroups.onOutage();
+            heldTopics.onOutage();
         }
         awaited.values().forEach(consumers -> consumers.onTime(nowMillis));
         awaited.values().removeIf(AwaitedConsumers::isEmpty);
@@ -231,22 +228,30 @@ public final class GroupCoordinator {
             offsetStore.renewIfDue();
             copiedTopics.retryFailed();
             firstReads.tidy();
-            waiters.onSecondServed();
             if (awaited.isEmpty()) {
                 firstReads.endRunsExceptOf(groups.keySet());
             }
-            if (!groups.isEmpty() || !awaited.isEmpty()) {
-                sharedGroups.answerIfAsked(this::readings);
-            }
+            releaseUnusedTopics();
+            heldTopics.keepUp();
             groups.values().forEach(this::watchForGrowth);
         }
     }
 
-    private List<Long> readings() {
-        Stream<Long> known = groups.entrySet().stream()
-                .flatMap(group ->
-                        group.getValue().topicsInUse().map(topic -> new Reading(group.getKey(), topic).hash()));
-        return Stream.concat(awaited.keySet().stream(), known).toList();
+    private void releaseUnusedTopics() {
+        var inherited = new HashSet<>(awaited.keySet());
+        groups.forEach((name, group) -> {
+            if (group.isInherited() && group.shownState() != ConsumerGroup.State.EMPTY) {
+                inherited.add(ConsumerTrace.hashOf(name));
+            }
+        });
+        heldTopics.keepOnly(
+                (name, topic) -> activeGroup(name).state() != ConsumerGroup.State.EMPTY
+                        && activeGroup(name).mayBeReading(topic),
+                inherited::contains);
+    }
+
+    private void endGeneration(String name) {
+        activeGroup(name).endGeneration(clock.nowMillis());
     }
 
     private void watchForGrowth(ConsumerGroup group) {
@@ -261,12 +266,8 @@ public final class GroupCoordinator {
     private void inherit() {
         if (!hasInherited) {
             hasInherited = true;
-            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS));
-                    in.remaining() >= ConsumerTrace.BYTES; ) {
-                ConsumerTrace trace = ConsumerTrace.read(in);
-                if (WaitingClients.isOne(trace)) {
-                    waiters.add(trace);
-                } else if (trace.isAGeneration()) {
+            for (ConsumerTrace trace : ConsumerTrace.allIn(claim.handover().note(Note.CONSUMERS))) {
+                if (trace.isAGeneration()) {
                     awaited.getOrDefault(trace.id(), new AwaitedConsumers()).generation = (int) trace.instanceId();
                 } else {
                     awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
@@ -279,10 +280,7 @@ public final class GroupCoordinator {
     /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
     private CompletableFuture<Void> storeConsumers() {
         var out = new ByteWriter();
-        Stream.of(traces(), generations(), waiters.traces())
-                .flatMap(some -> some)
-                .limit(MAX_TRACES)
-                .forEach(out::put);
+        Stream.concat(traces(), generations()).limit(MAX_TRACES).forEach(out::put);
         return claim.handover().setNote(Note.CONSUMERS, out.toArray());
     }
 
@@ -455,6 +453,7 @@ public final class GroupCoordinator {
                         .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
             case LeaveGroupRequestData leave ->
                 onceStored(leave((LeaveGroupRequest) request))
+                        .thenCombine(OffsetStore.forConsumers(heldTopics.store()), (answer, _) -> answer)
                         .thenCombine(
                                 OffsetStore.forConsumers(offsetStore.whenWritten(leave.groupId())),
                                 (answer, _) -> answer);
@@ -487,13 +486,48 @@ public final class GroupCoordinator {
         return group(request.groupId())
                 .sync(request, clock.nowMillis())
                 .thenComposeAsync(
-                        answer -> {
-                            if (answer.errorCode() == Errors.NONE.code()) {
-                                firstReads.onAssigned(request.groupId(), request.generationId());
-                            }
-                            return onceStored(answer);
-                        },
+                        answer -> answer.errorCode() != Errors.NONE.code()
+                                ? onceStored(answer)
+                                : OffsetStore.forConsumers(
+                                                takeTopics(request.groupId(), topicsIn(answer), TRIES_TO_TAKE_TOPICS))
+                                        .thenCombine(onceStored(answer), (areTaken, _) -> areTaken)
+                                        .thenApplyAsync(areTaken -> assignIf(areTaken, request, answer), thread),
                         thread);
+    }
+
+    /** It keeps the member waiting for a while, which would otherwise join again at once. */
+    private CompletableFuture<Boolean> takeTopics(String group, Set<String> topics, int tries) {
+        Executor later = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, thread);
+        return heldTopics
+                .take(
+                        group,
+                        topics,
+                        activeGroup(group)
+                                .traces()
+                                .mapToInt(ConsumerTrace::sessionMillis)
+                                .max()
+                                .orElse(0))
+                .thenCompose(areTaken -> areTaken || tries == 1
+                        ? CompletableFuture.completedFuture(areTaken)
+                        : CompletableFuture.completedFuture(tries - 1)
+                                .thenComposeAsync(left -> takeTopics(group, topics, left), later));
+    }
+
+    private static Set<String> topicsIn(SyncGroupResponseData answer) {
+        return GroupConsumer.partitionsIn(answer.protocolType(), answer.assignment()).stream()
+                .map(TopicPartition::topic)
+                .filter(Names::isValid)
+                .collect(Collectors.toSet());
+    }
+
+    private SyncGroupResponseData assignIf(
+            boolean hasItsTopics, SyncGroupRequestData request, SyncGroupResponseData answer) {
+        if (!hasItsTopics) {
+            Errors refusal = activeGroup(request.groupId()).dismiss(request.memberId(), clock.nowMillis());
+            return new SyncGroupResponseData().setErrorCode(refusal.code());
+        }
+        firstReads.onAssigned(request.groupId(), request.generationId());
+        return answer;
     }
 
     private ConsumerGroup groupOf(String name, String memberId) {
@@ -538,6 +572,8 @@ public final class GroupCoordinator {
                         .setErrorCode(group.leave(leaver.memberId(), leaver.groupInstanceId(), clock.nowMillis())
                                 .code()))
                 .toList();
+        awaited.values().removeIf(AwaitedConsumers::isEmpty);
+        releaseUnusedTopics();
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
     }
 
@@ -577,9 +613,6 @@ public final class GroupCoordinator {
                 .resume(name, partitions, caller)
                 .thenApplyAsync(
                         resumed -> {
-                            if (caller.hasJoined()) {
-                                activeGroup(name).onResumed(partitions);
-                            }
                             commitOrder.onTold(name, partitions, caller);
                             return resumed;
                         },
@@ -588,8 +621,7 @@ public final class GroupCoordinator {
 
     private CompletableFuture<DescribedGroup> describe(String name, Caller caller) {
         return describe(name)
-                .thenCompose(described -> OffsetStore.forConsumers(movedGroups.onDescribed(
-                                name, caller.clientId, described.groupState().equals(UNKNOWN_GROUP)))
+                .thenCompose(described -> OffsetStore.forConsumers(movedGroups.onDescribed(name, caller.clientId))
                         .thenApply(_ -> described));
     }
 

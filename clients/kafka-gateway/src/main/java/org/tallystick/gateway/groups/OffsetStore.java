@@ -36,7 +36,6 @@ import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.ledger.roster.Names;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
 final class OffsetStore {
@@ -48,13 +47,11 @@ final class OffsetStore {
     private final List<TableWriter> tables;
     private final CommittedOffsets offsets;
     private final DeletedTopics deleted;
-    private final SharedGroups sharedGroups;
 
     /** For each group that has commits under way, when all of those have ended. */
     private final Map<String, CompletableFuture<?>> committing = new HashMap<>();
 
-    OffsetStore(GatewayApp app, ServingClaim claim, SharedGroups sharedGroups, Executor thread) {
-        this.sharedGroups = sharedGroups;
+    OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
         this.app = app;
         this.thread = thread;
         this.offsets = new CommittedOffsets(app);
@@ -106,13 +103,7 @@ final class OffsetStore {
         if (partitions.isEmpty()) {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, origin));
         }
-        Set<String> contested = partitions.stream()
-                .filter(_ -> positions.nativeSaves() > 0)
-                .map(TopicPartition::topic)
-                .filter(Names::isValid)
-                .collect(Collectors.toSet());
         return doubted.resolve(partitions, origin)
-                .thenCombine(sharedGroups.requireNone(group, contested, caller), (resumed, _) -> resumed)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
                                 .store(doubted.firstStarts(), caller.hasJoined())

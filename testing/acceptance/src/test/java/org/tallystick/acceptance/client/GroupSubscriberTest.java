@@ -27,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.GroupTable;
+import org.tallystick.client.KafkaLease;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Register;
-import org.tallystick.client.RollCall;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -426,17 +426,16 @@ class GroupSubscriberTest {
         try (var client = connectWithRegisters();
                 var lone = client.newSubscriber();
                 var saved = client.savedPositions("desk");
-                var rollCall = new RollCall(client)) {
-            var reading = new RollCall.Reading("desk", name);
+                var gateways = new KafkaLease(client)) {
             saved.resume(lone, topic, Start.end()).join();
-            while (rollCall.beatOf(reading).join().isEmpty()) {
+            while (gateways.nativeLeaseOn("desk", name).join().isEmpty()) {
                 lone.poll(Duration.ofMillis(100));
             }
 
             var again = CompletableFuture.runAsync(
                     () -> IntStream.range(0, 10).forEach(_ -> resuming.again(saved, lone, topic)));
             do {
-                assertThat(rollCall.beatOf(reading).join()).isPresent();
+                assertThat(gateways.nativeLeaseOn("desk", name).join()).isPresent();
             } while (!again.isDone());
             again.join();
         }

@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
@@ -31,15 +33,14 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LocalExchange;
 
-/** A lone reader cannot reach the nodes that hold the leases, so it resumes beside a shared group. Only the fence of the saves is left. */
+/** A lone reader cannot reach the nodes that hold the leases, and so cannot know of the shared group that has its name. */
 @Timeout(400)
 class ReaderWithoutALeaseTest {
     private static final String TOPIC = "contested";
-    private static final String ONE_KIND = "Let one kind of reader use the name";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     @Test
-    void itAndTheSharedGroupDoNotBothGoOn(@TempDir Path path) throws IOException {
+    void itIsRefusedAndTheSharedGroupGoesOn(@TempDir Path path) throws IOException {
         ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
         try (var exchange = new LocalExchange(folder, NodeInThisJvm::new);
                 var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -47,29 +48,35 @@ class ReaderWithoutALeaseTest {
             IntStream.range(0, folder.nodeCount()).forEach(exchange::awaitCurrent);
             ClientProfile profile = folder.issue(0, "billing");
             try (var client = TallyClient.connect(profile, ClientOptions.DEFAULT);
-                    var cutOff = TallyClient.connect(withGroupOneAt(silent, profile), ClientOptions.DEFAULT)) {
+                    var cutOff = TallyClient.connect(
+                            withGroupOneAt(silent, profile),
+                            ClientOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(8)))) {
                 assertThat(client.register("any").group().join()).isZero();
                 assertThat(client.briefRegister("any").group().join()).isOne();
                 Topic topic = client.createTopic(new CreateTopic(TOPIC, 1).inGroups(List.of(0)))
                         .join()
                         .topic();
-                assertThatOnlyTheFirstToSaveGoesOn(topic, client, cutOff);
+                assertThatOnlyTheGroupReads(topic, client, cutOff);
             }
         }
     }
 
-    private static void assertThatOnlyTheFirstToSaveGoesOn(Topic topic, TallyClient client, TallyClient cutOff) {
+    private static void assertThatOnlyTheGroupReads(Topic topic, TallyClient client, TallyClient cutOff) {
         try (var publisher = client.newPublisher(PublisherOptions.DEFAULT);
                 var share = client.joinGroup("desk", TOPIC, Start.earliest());
                 var lone = cutOff.newSubscriber();
                 var saved = cutOff.savedPositions("desk")) {
             publisher.send(OutgoingMessage.ofText(TOPIC, "for one")).join();
-            Message again = share.poll(PATIENCE).getLast();
-            saved.resume(lone, topic, Start.end()).join();
-            saved.save(List.of(lone.poll(PATIENCE).getLast().positionAfter())).join();
+            Message first = share.poll(PATIENCE).getLast();
 
-            assertThatThrownBy(share.save(List.of(again.positionAfter()))::join).hasMessageContaining(ONE_KIND);
-            assertThatThrownBy(() -> share.poll(Duration.ofMillis(10))).hasMessageContaining(ONE_KIND);
+            assertThatThrownBy(saved.resume(lone, topic, Start.end())::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+
+            assertThat(lone.poll(Duration.ofSeconds(1))).isEmpty();
+            share.save(List.of(first.positionAfter())).join();
         }
     }
 

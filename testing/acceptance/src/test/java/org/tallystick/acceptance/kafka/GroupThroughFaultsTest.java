@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.node.local.LocalNode;
 
 /** What a consumer group keeps through an outage, and through a restart of its gateway. */
@@ -82,10 +81,8 @@ class GroupThroughFaultsTest {
         assertThatThrownBy(() -> resumeANativeReaderOf(partition.topic())).hasMessageContaining("Kafka's consumers");
     }
 
-    /** A running reader calls the same roll once its lease has lapsed. */
     @Test
-    @KnownBug("LIB-1701")
-    void butNotOneOfAnotherTopic() {
+    void aConsumerThatIsAwaitedKeepsNoReaderOutOfAnotherTopic() {
         String other = rig.topic(1);
         try (var earlier = rig.consumer("group.id=desk")) {
             earlier.commitSync(Map.of(partition, new OffsetAndMetadata(0)), GatewayRig.PATIENCE);

@@ -120,6 +120,8 @@ class GroupUpkeepTest {
             try (var consumer = rig.consumer("group.id=" + group, "enable.auto.commit=false")) {
                 consumer.subscribe(List.of(topic));
                 awaitShares(2, List.of(consumer));
+                // Until then it may be looking for its coordinator, and would close without leaving.
+                consumer.position(new TopicPartition(topic, 0), GatewayRig.PATIENCE);
                 consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)));
 
                 assertThatThrownBy(() ->

@@ -383,31 +383,6 @@ class ResumedOffsetsTest {
         assertThatAMovedGroupStartsAtTheCopies("copier", "mover");
     }
 
-    /** MirrorMaker describes no group that lacks a commit. */
-    @Test
-    void soDoesAGroupThatOnlyItsOperatorHasLookedForDuringAMove() throws Exception {
-        client.createTopic(ORDERS.topic(), 1).join();
-        try (var _ = gatewayOf(profile);
-                var copier = new KafkaProducer<>(
-                        settingsOf("connector-producer-MirrorSourceConnector-0"),
-                        new StringSerializer(),
-                        new StringSerializer());
-                var mover = Admin.create(
-                        settingsOf("customs->exchange|MirrorCheckpointConnector|checkpoint-target-admin"));
-                var operator = Admin.create(settingsOf("adminclient-1"))) {
-            copier.send(new ProducerRecord<>(ORDERS.topic(), "unread")).get();
-            operator.describeConsumerGroups(List.of(GROUP)).all().get();
-            createTheTopicOfCheckpoints(mover);
-            assertThat(resumedOffset(ORDERS)).as("of a new group").isEqualTo(-1);
-
-            operator.describeConsumerGroups(List.of(GROUP)).all().get();
-        }
-
-        try (var _ = gatewayOf(profile)) {
-            assertThat(resumedOffset(ORDERS)).isZero();
-        }
-    }
-
     /** CONN-1401. It has run at the old cluster without a commit, so it asks just as a new group does. */
     @Test
     void aMovedGroupWithoutACommitGoesByItsOwnSettingUntilItsOperatorResetsIt() throws Exception {

@@ -1,16 +1,15 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,10 +19,7 @@ import org.tallystick.client.Subscriber;
 import org.tallystick.client.model.Start;
 import org.tallystick.node.local.LocalNode;
 
-/**
- * A consumer waits because a lone reader has its group's name. librdkafka and aiokafka then ask for their offsets again without joining first,
- * as the later consumers here do.
- */
+/** A member waits for its partitions because a lone reader has its group's name. */
 @SuppressWarnings("NullAway.Init")
 class WaitingConsumerTest {
     private static final Duration A_FEW_TRIES = Duration.ofSeconds(3);
@@ -35,6 +31,7 @@ class WaitingConsumerTest {
     private TopicPartition partition;
     private Subscriber lone;
     private SavedPositions saved;
+    private KafkaConsumer<String, String> member;
 
     @BeforeEach
     void holdAMemberBack(@TempDir Path folder) throws IOException, InterruptedException {
@@ -45,17 +42,14 @@ class WaitingConsumerTest {
         saved = rig.client.savedPositions("desk");
         saved.resume(lone, rig.client.topic(partition.topic()).join(), Start.earliest())
                 .join();
-        GatewayRig.until("a member was held back", () -> {
-            try (var member = rig.consumer("group.id=desk", "client.id=waiting", "enable.auto.commit=false")) {
-                member.subscribe(List.of(partition.topic()));
-                member.poll(A_FEW_TRIES);
-            }
-            return hasHeldOneBack();
-        });
+        member = rig.consumer("group.id=desk", "enable.auto.commit=false");
+        member.subscribe(List.of(partition.topic()));
+        awaitItsRefusal();
     }
 
     @AfterEach
     void stop() {
+        member.close();
         rig.close();
     }
 
@@ -64,16 +58,19 @@ class WaitingConsumerTest {
         for (int restart = 0; restart < 2; restart++) {
             rig.killAndRestartGateway();
 
-            GatewayRig.until("it was held back again", () -> {
-                assertThatThrownBy(() -> offsetFor("waiting", A_FEW_TRIES)).isInstanceOf(TimeoutException.class);
-                return hasHeldOneBack();
-            });
-            assertThat(offsetFor("monitor", GatewayRig.PATIENCE)).isZero();
+            awaitItsRefusal();
+            try (var monitor = rig.consumer("group.id=desk")) {
+                assertThat(monitor.committed(Set.of(partition), GatewayRig.PATIENCE))
+                        .containsEntry(partition, new OffsetAndMetadata(0));
+            }
         }
-        assertThatThrownBy(() -> offsetFor("waiting", LEASE.multipliedBy(3))).isInstanceOf(TimeoutException.class);
+        long untilNanos = System.nanoTime() + LEASE.multipliedBy(3).toNanos();
+        while (System.nanoTime() - untilNanos < 0) {
+            assertThat(hasItsPartition()).isFalse();
+        }
 
         saved.close();
-        assertThat(offsetFor("waiting", GatewayRig.PATIENCE)).isZero();
+        GatewayRig.until("it had its partition", this::hasItsPartition);
     }
 
     /** The reader renews nothing while it reads nothing, which stands for one that is slow to come back. */
@@ -81,26 +78,26 @@ class WaitingConsumerTest {
     void anOutageDoesNotUseUpTheReadersLease() throws InterruptedException {
         lone.unsubscribe(new org.tallystick.client.model.TopicPartition(partition.topic(), 0));
         // Makes the gateway see the last renewal.
-        var _ = catchThrowable(() -> offsetFor("waiting", A_FEW_TRIES));
+        member.poll(A_FEW_TRIES);
         List<LocalNode> three = rig.exchange.local().nodes().subList(4, 7);
         three.forEach(LocalNode::kill);
         Thread.sleep(LEASE);
         long endedAtNanos = System.nanoTime();
         three.forEach(LocalNode::start);
 
-        assertThat(offsetFor("waiting", GatewayRig.PATIENCE)).isZero();
+        GatewayRig.until("it had its partition", this::hasItsPartition);
         assertThat(Duration.ofNanos(System.nanoTime() - endedAtNanos)).isGreaterThan(LEASE);
     }
 
-    private boolean hasHeldOneBack() {
-        return rig.gatewayLog().contains("because a native reader has");
+    private void awaitItsRefusal() {
+        GatewayRig.until("it was held back", () -> {
+            assertThat(hasItsPartition()).isFalse();
+            return rig.gatewayLog().contains("because a native reader has");
+        });
     }
 
-    private long offsetFor(String clientId, Duration patience) {
-        try (var asking = rig.consumer("group.id=desk", "client.id=" + clientId)) {
-            return List.copyOf(asking.committed(Set.of(partition), patience).values())
-                    .getFirst()
-                    .offset();
-        }
+    private boolean hasItsPartition() {
+        member.poll(Duration.ofMillis(100));
+        return !member.assignment().isEmpty();
     }
 }
