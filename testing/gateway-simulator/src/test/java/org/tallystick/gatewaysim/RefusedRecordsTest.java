@@ -71,6 +71,19 @@ class RefusedRecordsTest extends GatewayStory {
         assertThat(produce(gateway, copy.get())).isEqualTo(Errors.NONE);
     }
 
+    @Test
+    void aCopyOfADecryptedRecordEntersNoPlainTopicWhateverItsOtherHeaders() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+
+        assertThat(produce(gateway, withHeaders(List.of("tallystick.decrypted"))))
+                .isEqualTo(Errors.POLICY_VIOLATION);
+        assertThat(produce(gateway, withHeaders(List.of("tallystick.plain", "tallystick.decrypted"))))
+                .isEqualTo(Errors.POLICY_VIOLATION);
+        assertThat(log()).isEmpty();
+        assertThat(produce(gateway, withHeaders(List.of("tallystick.plain")))).isEqualTo(Errors.NONE);
+    }
+
     private static ProduceRequestData withHeaders(List<String> names) {
         RecordHeader[] headers =
                 names.stream().map(name -> new RecordHeader(name, new byte[0])).toArray(RecordHeader[]::new);

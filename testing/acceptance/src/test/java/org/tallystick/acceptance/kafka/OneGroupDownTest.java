@@ -11,6 +11,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -74,6 +77,7 @@ class OneGroupDownTest {
                             .send(new ProducerRecord<>(TOPIC, index, null, "before"))
                             .get();
                 }
+                assertThatAnAdminClientFindsBothLeaders(gateway);
                 int groupOfTheClaim = client.topic("customs.registers").join().groupOf(0);
                 int healthy = topic.groupOf(0) == groupOfTheClaim ? 0 : 1;
                 int down = 1 - healthy;
@@ -112,6 +116,21 @@ class OneGroupDownTest {
                         .map(Message::text)
                         .containsExactlyInAnyOrder("before", "before", "first", "second", "third", "sent", "held back");
             }
+        }
+    }
+
+    /** It looks for them in a list of brokers for which it has named no topic. */
+    private static void assertThatAnAdminClientFindsBothLeaders(Gateway gateway) throws Exception {
+        try (var admin = Admin.create(Map.of("bootstrap.servers", gateway.address()))) {
+            assertThat(admin.describeCluster().nodes().get()).hasSize(2);
+            var ends = admin.listOffsets(Map.of(
+                    new TopicPartition(TOPIC, 0),
+                    OffsetSpec.latest(),
+                    new TopicPartition(TOPIC, 1),
+                    OffsetSpec.latest()));
+            assertThat(ends.all().get().values())
+                    .map(ListOffsetsResultInfo::offset)
+                    .containsExactly(1L, 1L);
         }
     }
 

@@ -31,6 +31,7 @@ class SleeperInATrimmedPartitionTest {
     private final int port = GatewayRig.freePort();
     private GatewayRig gatewayRig;
     private TallyProcess gateway;
+    private long producer;
     private String smallTopic;
     private String briefTopic;
     private String lastingTopic;
@@ -50,6 +51,7 @@ class SleeperInATrimmedPartitionTest {
         briefWriteOnlyTopic = gatewayRig.writeOnlyTopic(new Retention(1_000, Retention.UNLIMITED));
         Path app = gatewayRig.newProfile(0, "sleeper");
         try (var _ = startGateway(app, 15)) {
+            producer = RawKafkaClient.newProducerId(port);
             assertThat(produce(briefTopic, 0, WAIT_MILLIS)).isEqualTo("0");
             for (String topic : List.of(lastingTopic, otherBriefTopic, writeOnlyTopic, briefWriteOnlyTopic)) {
                 assertThat(produce(topic, 0, WAIT_MILLIS)).isEqualTo("0");
@@ -128,7 +130,7 @@ class SleeperInATrimmedPartitionTest {
 
     private String beginEpoch(String topic, int epoch, String value) throws IOException {
         try (var rawKafkaClient = new RawKafkaClient(port)) {
-            return rawKafkaClient.produce(topic, RawKafkaClient.records(Compression.NONE, 1, epoch, 0, value));
+            return rawKafkaClient.produce(topic, RawKafkaClient.records(Compression.NONE, producer, epoch, 0, value));
         }
     }
 
@@ -161,7 +163,7 @@ class SleeperInATrimmedPartitionTest {
     }
 
     private String produce(String topic, int sequence, int timeoutMillis) throws IOException {
-        var records = RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "message " + sequence);
+        var records = RawKafkaClient.records(Compression.NONE, producer, 0, sequence, "message " + sequence);
         try (var rawKafkaClient = new RawKafkaClient(port)) {
             rawKafkaClient.send(RawKafkaClient.encode(
                     RawKafkaClient.batchOf(topic, records).setTimeoutMs(timeoutMillis), (short) 9));
