@@ -158,6 +158,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
 | [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |
 | [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) | Four faults of a handover between gateways that both run, and a probe that says who reaches the exchange. | Holds |
+| [one-cluster-for-kafkas-clients](one-cluster-for-kafkas-clients.md) | Which brokers each client is shown, why Java's has one for each group of nodes, and what that costs when a gateway freezes. | Amends [a-cluster-of-gateways](a-cluster-of-gateways.md) and [reading-through-the-gateway](reading-through-the-gateway.md) |
 | [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, proposals to delete topics, a trial of the guide, and other people's programs as tests. | Holds |
 | [reading-through-the-gateway](reading-through-the-gateway.md) | Receipts in bulk, a second subscriber for backlogs, a group of nodes that is down, and where the gateway's CPU goes. | Holds |
 | [the-gateway-in-the-simulator](the-gateway-in-the-simulator.md) | A class loader turns the gateway's clocks, timers and chance to the simulator's. | Holds |

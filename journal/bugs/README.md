@@ -520,6 +520,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-804](bug-gw-804.md) | GW-804: a password that began with a separator was logged in a plain topic |
 | [bug-kc-22](bug-kc-22.md) | KC-22: new records fail after an idempotent producer has given up on another (open) |
 | [bug-gw-901](bug-gw-901.md) | GW-901: kafkajs could not repeat a record in any topic that had ever grown |
+| [bug-out-11](bug-out-11.md) | OUT-11: a franz-go producer hung without an error |
+| [clients-taken-for-others](clients-taken-for-others.md) | sarama was taken for kafkajs, and franz-go for librdkafka |
+| [a-missing-key-was-a-timeout](a-missing-key-was-a-timeout.md) | A gateway without a topic's key answered with a timeout |
+| [decrypted-copies-of-other-frameworks](decrypted-copies-of-other-frameworks.md) | Other frameworks' copies of decrypted records passed into plain topics |
 | [bug-gw-701](bug-gw-701.md) | GW-701: a Java producer without idempotence was reordered while one of its groups of nodes was down |
 | [bug-client-611](bug-client-611.md) | CLIENT-611: after the members' clocks stepped back, a dead predecessor fenced the only process |
 | [bug-kc-20](bug-kc-20.md) | KC-20: a kafkajs producer keeps failing after a lost answer. It is open |
@@ -602,7 +606,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
 | [bug-ci-1655](bug-ci-1655.md) | CI-1655: a test counted its own network's delay against the gateway |
 | [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |
-| [bug-gw-1901](bug-gw-1901.md) | GW-1901: a plain record's dead letter is refused for its topic's name (open) |
+| [bug-gw-1901](bug-gw-1901.md) | GW-1901: a plain record's dead letter is refused for its topic's name |
 | [bug-client-1901](bug-client-1901.md) | CLIENT-1901: a restarted publisher is told that a logged message was not published (open) |
 | [bug-gw-1802](bug-gw-1802.md) | GW-1802: a timestamp a little too far ahead made producers without idempotence double or reorder records |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |

@@ -8,4 +8,6 @@
 
 [That page](bug-gw-701.md) has the fix and its test. The batches that are under way as the stall ends can still use up their tries.
 
-**Why that stays open.** Such a batch waits for an earlier one that has just run out of tries. The gateway sees the same of a producer that has one more try, and to let the batch pass would reorder that producer. `RetryOrderTest#oneThatWasUnderWayWithABatchThatIsGivenUpIsSentByItsLastTry` is the marked test.
+**Why that stayed open.** Such a batch waits for an earlier one that has just run out of tries. The gateway sees the same of a producer that has one more try, and to let the batch pass would reorder that producer. `RetryOrderTest#oneThatWasUnderWayWithABatchThatIsGivenUpIsSentByItsLastTry` was the marked test.
+
+**The last fix.** With [a broker for each group of nodes](../one-cluster-for-kafkas-clients.md) no batch is refused in a stall, so none uses up a try. `OneGroupDownTest#aProducerThatRetriesNothingLosesNoRecordToAnOutageWithinItsTimeout` shows it.

@@ -30,3 +30,6 @@ A model that read this fix saw that it brought GW-1201 back: after an outage tha
 
 **What is left.** No request says that a batch was given up. So a slow request can still overtake once its producer has given batches up. One that crosses the very first refusal looks like the next send of a producer without retries, and `RetryOrderTest` has a marked test. A pause of over a second between tries can look like giving up too.
 To wait longer was tried, and was [GW-1201](bug-gw-1201.md). Never to refuse was tried too, and stopped the healthy groups. A broker for each group would end it, and has not been tried.
+
+**The last fix.** Java's client is now shown [a broker for each group of nodes](../one-cluster-for-kafkas-clients.md), so such a batch waits for its group and is never refused for another's sake. `RetryOrder` and its test are deleted. That page has the options, and the cost when a gateway freezes.
+`OneGroupDownTest` has the cases, and the planted bug `gateway-groups-share-a-broker` shows that they need it.

@@ -15,3 +15,5 @@ That made the loop far likelier with three gateways, which was [CI-1401](bug-ci-
 **Test.** `TopicsAsToldTest.aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients`.
 
 What is left has a marked test in `GatewayHandoverTest`.
+
+Since Java's client has [a broker for each group of nodes](../one-cluster-for-kafkas-clients.md), it can also lose one timeout at each idle connection to the frozen holder. That page has the figures.

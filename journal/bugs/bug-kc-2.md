@@ -10,6 +10,14 @@ That left a double after a day, and after 15 minutes where an app had too many p
 
 **Cost.** Producers take their memory for a day, within the same limit. An old producer's first batch in a partition, if it has old timestamps, takes two more round trips, and waits while that stretch is read. It fails if the app has logged the same record with the same timestamp there since the producer began.
 
-**What is left, and why no fix is possible.** A forgotten producer's retry is still logged where the log cannot be asked: the first try has been trimmed, the app may not read the topic, or the retry's timestamp is not old, as kafkajs's never is. Take two runs. In one the first try was logged and its answer lost. In the other it never arrived, or the producer slept and made the batch later. The gateway gets the same bytes in both, and the log shows it nothing that differs. So only a memory of each producer tells them apart, and a producer never says that it has ended, so that memory would have no bound. To fail both would fail every producer that has slept for a day, with no fault.
+**What was left, and why no fix seemed possible.** A forgotten producer's retry is still logged where the log cannot be asked: the first try has been trimmed, the app may not read the topic, or the retry's timestamp is not old, as kafkajs's never is. Take two runs. In one the first try was logged and its answer lost. In the other it never arrived, or the producer slept and made the batch later. The gateway gets the same bytes in both, and the log shows it nothing that differs. So only a memory of each producer tells them apart, and a producer never says that it has ended, so that memory would have no bound. To fail both would fail every producer that has slept for a day, with no fault.
 
-**Test.** `RetriesAndTakeoversTest.aRetryThatComesAnHourLateIsRecognised` and `VeryLateRetryTest`. What is left has a marked test in `OpenBugsTest`.
+**Test.** `RetriesAndTakeoversTest.aRetryThatComesAnHourLateIsRecognised` and `VeryLateRetryTest`.
+
+**The last fix.** That proof overlooked that a producer which has only slept has fresh timestamps. So the gateway can refuse every old batch of an old producer that it cannot look for, and `ForgottenRuns` now does. That is where the app may not read the topic, or the partition has trimmed a batch from the time in question.
+The prototype refused wherever the search began at the trim point, also if that trim was older than the producer. It also let a record without a timestamp pass, which now counts as old as its producer.
+
+**Its cost.** A producer that is over a day old must be restarted if it brings timestamps of that age to such a partition, and has no run there. `SleeperInATrimmedPartitionTest` met that, because its made-up producer ID showed no date and its records have the timestamp 1. It now asks the gateway for an ID.
+A retry with a new timestamp looks like a new batch after a day, as it does to Kafka, which forgets a producer after as long.
+
+`VeryLateRetryTest` has five cases for this, and four planted bugs show that they fail without their rules.

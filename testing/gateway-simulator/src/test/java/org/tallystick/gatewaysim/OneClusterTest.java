@@ -55,8 +55,6 @@ class OneClusterTest extends GatewayStory {
 
     private MetadataResponseData clusterShown(SimulatedGateway gateway, ClientSoftware software, int version) {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
-        MetadataResponseData answer = await(new KafkaLink(gateway, software).ask(request, version, 60 * World.SECOND));
-        answer.topics().find(TOPIC).partitions().forEach(part -> part.setLeaderEpoch(-1));
-        return answer;
+        return await(new KafkaLink(gateway, software).ask(request, version, 60 * World.SECOND));
     }
 }

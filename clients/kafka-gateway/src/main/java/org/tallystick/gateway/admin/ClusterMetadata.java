@@ -3,6 +3,7 @@ package org.tallystick.gateway.admin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -73,7 +74,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .distinct()
                 .map(ClusterMetadata::brokerAt);
         return new ClusterMetadata(
-                first, Stream.concat(Stream.of(first), others).toList(), software.takesBrokersAtOneAddress());
+                first, Stream.concat(Stream.of(first), others).toList(), software.needsABrokerForEachGroup());
     }
 
     /** kafka-python and sarama ask for a coordinator just as kafkajs does. They are told of broker 0 there, so their lists must have it too. */
@@ -97,29 +98,35 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
         return new ClusterMetadata(leader, brokers, false);
     }
 
-    private static int idFor(Node gateway, int group) {
-        return Math.floorMod(gateway.id() + group * IDS_BETWEEN_GROUPS, BROKER_IDS);
+    private int leaderOf(Topic topic, int index) {
+        return partsGroups ? idFor(leader, topic.groupOf(index) * IDS_BETWEEN_GROUPS) : leader.id();
     }
 
-    private int brokersPerGateway(GatewayApp app) {
-        return partsGroups ? app.client().roster().groups().size() : 1;
-    }
-
-    /** It is always among {@link #allBrokers}, even if the gateway has heard of the partition before its group. */
-    private int leaderOf(GatewayApp app, Topic topic, int index) {
-        int group = topic.groupOf(index);
-        return idFor(leader, group < brokersPerGateway(app) ? group : 0);
+    private static int idFor(Node gateway, long distance) {
+        return Math.floorMod(gateway.id() + distance, BROKER_IDS);
     }
 
     /**
-     * Every answer has all of them, because an admin client looks a partition's leader up in a list for which it has named no topic. The
-     * standbys have as many as the leader, or a client that looks for a way round a frozen leader would mostly try its other names.
+     * P8: a client that looks for a way round a frozen leader may wait out its timeout at each of that one's names. So it is told only those
+     * that lead these topics, and as many of each standby. An admin client looks for leaders in a list for which it has named no topic.
      */
-    private Stream<Node> allBrokers(GatewayApp app) {
-        int groups = brokersPerGateway(app);
+    private Stream<Node> brokersFor(GatewayApp app, List<MetadataResponseTopic> topics) {
+        if (!partsGroups) {
+            return brokers.stream();
+        }
+        List<Long> ofLeaders = topics.stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> (long) partition.leaderId() - leader.id())
+                .distinct()
+                .toList();
+        List<Long> distances = ofLeaders.isEmpty()
+                ? LongStream.range(0, app.client().roster().groups().size())
+                        .mapToObj(group -> group * IDS_BETWEEN_GROUPS)
+                        .toList()
+                : ofLeaders;
         return brokers.stream()
-                .flatMap(gateway -> IntStream.range(0, groups)
-                        .mapToObj(group -> new Node(idFor(gateway, group), gateway.host(), gateway.port())));
+                .flatMap(gateway -> distances.stream()
+                        .map(distance -> new Node(idFor(gateway, distance), gateway.host(), gateway.port())));
     }
 
     /** kafka-python shows any failure to make the list as an empty one. */
@@ -187,7 +194,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
         return new MetadataResponseData()
                 .setClusterId(idOf(app))
                 .setControllerId(leader.id())
-                .setBrokers(new MetadataResponseBrokerCollection(allBrokers(app)
+                .setBrokers(new MetadataResponseBrokerCollection(brokersFor(app, topics)
                         .map(one -> new MetadataResponseBroker()
                                 .setNodeId(one.id())
                                 .setHost(one.host())
@@ -238,10 +245,10 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(leaderOf(app, topic, index))
+                                .setLeaderId(leaderOf(topic, index))
                                 .setLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH)
-                                .setReplicaNodes(List.of(leaderOf(app, topic, index)))
-                                .setIsrNodes(List.of(leaderOf(app, topic, index))))
+                                .setReplicaNodes(List.of(leaderOf(topic, index)))
+                                .setIsrNodes(List.of(leaderOf(topic, index))))
                         .toList());
     }
 
@@ -259,7 +266,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .setClusterAuthorizedOperations(AuthorizedOperations.ON_THE_CLUSTER)
                 .setClusterId(idOf(app))
                 .setControllerId(leader.id())
-                .setBrokers(new DescribeClusterBrokerCollection(allBrokers(app)
+                .setBrokers(new DescribeClusterBrokerCollection(brokersFor(app, List.of())
                         .map(one -> new DescribeClusterBroker()
                                 .setBrokerId(one.id())
                                 .setHost(one.host())

@@ -39,8 +39,8 @@ public enum ClientSoftware {
         return this == LIBRDKAFKA;
     }
 
-    /** Whether it keeps two brokers apart that have one address. librdkafka takes the second for the first under a new ID. */
-    public boolean takesBrokersAtOneAddress() {
+    /** Whether it sends refused batches again in reverse, so that none may be refused for the sake of another group of nodes. */
+    public boolean needsABrokerForEachGroup() {
         return this == JAVA;
     }
 }

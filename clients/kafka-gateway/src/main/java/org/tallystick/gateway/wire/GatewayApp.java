@@ -252,6 +252,6 @@ public final class GatewayApp {
 
     /** Whether that client may know a broker here for each group of nodes. */
     public boolean isSeveralBrokersTo(ClientSoftware software) {
-        return software.takesBrokersAtOneAddress() && client().roster().groups().size() > 1;
+        return software.needsABrokerForEachGroup() && client().roster().groups().size() > 1;
     }
 }

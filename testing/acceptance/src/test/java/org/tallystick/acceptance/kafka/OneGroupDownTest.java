@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -248,6 +249,33 @@ class OneGroupDownTest {
                     }
                 }
             }
+        }
+    }
+
+    /** If the gateway freezes, it may wait out its timeout at each broker that it knows there. */
+    @Test
+    void aProducerIsToldOnlyOfTheBrokersThatLeadItsTopics(@TempDir Path path) throws Exception {
+        Founding.onLoopback(path.resolve("exchange"), 4, 2);
+        try (var rig = GatewayRig.withNodesInThisJvm(path);
+                var java = new RawKafkaClient(rig.port);
+                var producer = rig.producer()) {
+            java.introduceAs("apache-kafka-java");
+            for (int group : List.of(1, 0)) {
+                String name = "in-group-" + group;
+                rig.client
+                        .createTopic(new CreateTopic(name, 2).inGroups(List.of(group)))
+                        .join();
+                var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(name)));
+                java.send(RawKafkaClient.encode(request, (short) 1));
+                var answer = (MetadataResponse) AbstractResponse.parseResponse(
+                        java.receive(), new RequestHeader(ApiKeys.METADATA, (short) 1, "", 1));
+
+                assertThat(answer.brokers())
+                        .containsExactly(answer.buildCluster().leaderFor(new TopicPartition(name, 0)));
+                producer.send(new ProducerRecord<>(name, "pay")).get();
+            }
+            assertThat(producer.send(new ProducerRecord<>("in-group-1", "after an answer that left its leader out")))
+                    .succeedsWithin(GatewayRig.PATIENCE);
         }
     }
 
