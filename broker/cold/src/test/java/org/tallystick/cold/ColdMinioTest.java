@@ -108,7 +108,7 @@ class ColdMinioTest extends ColdHistoryContract {
         }
     }
 
-    /** OUT-19. It reports rot with the status by which S3 throttles. */
+    /** OUT-19. */
     @Test
     void anObjectThatHasRottedOnTheServersDriveIsNotTakenForThrottled() throws IOException {
         byte[] bytes = new byte[1 << 20];

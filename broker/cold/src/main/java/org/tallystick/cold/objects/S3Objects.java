@@ -46,7 +46,7 @@ public final class S3Objects implements ObjectStore {
     /** A timeout, too many requests, and a store or a gateway before it that is unavailable. */
     private static final Set<Integer> TRY_LATER = Set.of(408, 429, 502, 503, 504);
 
-    /** With this code, and the status 503, MinIO says that too few of its drives have a sound copy of the object. */
+    /** With this code, and the status 503, MinIO says that too few of its drives can supply the object. */
     private static final String NO_SOUND_COPY = "SlowDownRead";
 
     public record Keys(String accessKey, String secretKey) {
