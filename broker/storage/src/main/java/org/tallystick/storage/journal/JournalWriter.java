@@ -140,7 +140,7 @@ public final class JournalWriter {
         }
         fileBytes = Math.max(fileBytes, (long) offset + writtenBytes);
         offset += frame.header().frameBytes();
-        sequence++;
+        sequence = frame.header().sequence();
         return frame;
     }
 
