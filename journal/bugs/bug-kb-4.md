@@ -37,7 +37,11 @@ A certificate in the last view before the recovery would have needed no proof of
   With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. It could also pass for an ancestor of an abandoned lock that a liar has made the base.
   To end a block before and after each view's first certificate would leave only the batches under that one. It was not built, since every change of leader would then cost each partition two more blocks, which [KB-24](bug-kb-24.md) does not charge.
 
-The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md). Sealed messages stay sealed.
+The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md).
+
+**Sealed messages.** They stayed sealed, so the rescue saved nothing that could be sent again. `rescue --authority` now opens them with the keys in the data folder's own governance log, which still has a topic whose creation is lost.
+That alone was not enough, because the only holder need not read the topic. So a sealed line states the record's origin, and any reader opens the file with `recover open`. Both go through `TopicKeys`, like every subscriber.
+If the holder is no reader and the topic's creation is lost too, a reader's authority key must be used on the holder's folder. `FoldersMovedAsideTest#aReaderOpensTheRescuedMessagesOfEncryptedTopics` has these cases.
 
 **Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. `BeforeTheRotTest`, whose case with a change of view is marked as expected to fail. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.SealedRecord;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.PublisherId;
@@ -19,6 +21,8 @@ import org.tallystick.node.recovery.Rescue;
 
 /** A message as one line of output. Whatever its publisher wrote, it cannot pass for two. */
 final class MessageLines {
+    static final String UNDECODABLE = "undecodableBase64";
+
     private MessageLines() {}
 
     /** For a pipe or file, a line that was published comes out byte for byte. */
@@ -50,7 +54,7 @@ final class MessageLines {
         putPublisher(json, message.publisherMember(), message.publisher(), message.sequence());
         putContent(json, message.content());
         if (!message.isDecodable()) {
-            json.put("undecodableBase64", message.plainRecord());
+            json.put(UNDECODABLE, message.plainRecord());
         }
         json.put("chainHash", message.chainHash().toString()).put("possiblyStale", message.possiblyStale());
         if (checksSignature) {
@@ -61,7 +65,7 @@ final class MessageLines {
     }
 
     /** One record of a rescued slice. It names no topic, since the proof of that may be lost. */
-    static byte[] json(Rescue.Found found, int index, byte[] record, Roster roster) {
+    static ObjectNode json(Rescue.Found found, int index, byte[] record, Roster roster) {
         BatchHeader batch = found.batch();
         Slice slice = found.slice();
         ObjectNode json = JsonNodeFactory.instance
@@ -71,12 +75,20 @@ final class MessageLines {
                 .put("time", Instant.ofEpochMilli(batch.timeMillis()).toString());
         String member = roster.memberNameIn(Math.min(batch.epoch(), roster.epoch()), slice.member());
         putPublisher(json, member, slice.publisher(), slice.firstSequence() + index);
+        json.put("certified", found.isCertified());
+        putRecord(json, record);
+        if (SealedRecord.isSealed(record)) {
+            json.put(SealedLines.ORIGIN, RecordOrigin.of(slice.header(), index).encode());
+        }
+        return json;
+    }
+
+    static void putRecord(ObjectNode json, byte[] record) {
         try {
             putContent(json, Content.decode(record));
         } catch (MalformedException undecodable) {
-            json.put("undecodableBase64", record);
+            json.put(UNDECODABLE, record);
         }
-        return json.put("certified", found.isCertified()).toString().getBytes(StandardCharsets.UTF_8);
     }
 
     private static void putPublisher(ObjectNode json, String member, PublisherId publisher, long sequence) {

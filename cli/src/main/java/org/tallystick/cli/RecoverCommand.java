@@ -13,7 +13,6 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.node.recovery.RecoveryFolder;
-import org.tallystick.node.recovery.Rescue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,10 +25,10 @@ import picocli.CommandLine.Parameters;
             "The members pass one folder around, and a quorum of their authorities signs. Read docs/guides/recovery.md first."
         },
         synopsisSubcommandLabel = "STEP",
-        subcommands = RecoverSignCommand.class)
+        subcommands = {RecoverSignCommand.class, RecoverRescueCommand.class, RecoverOpenCommand.class})
 final class RecoverCommand {
     static final String FOLDER = "The recovery's folder, with the other members' files.";
-    private static final String CONFIG = "The configuration of the node, which must be stopped.";
+    static final String CONFIG = "The configuration of the node, which must be stopped.";
 
     @Command(
             description =
@@ -89,27 +88,6 @@ final class RecoverCommand {
                             + " of the lost messages that are still intact here.");
         }
         System.out.println("Start the node. Once publishing has resumed, one member runs `tally recover record`.");
-    }
-
-    @Command(
-            description =
-                    "If the signed plan has a LOSS: write the lost messages that the node's data folder or cold history still holds to a file.")
-    void rescue(
-            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
-            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
-            @Option(
-                            names = "--out",
-                            paramLabel = "FILE",
-                            required = true,
-                            description = "A new file, for one line of JSON for each message.")
-                    Path out)
-            throws IOException {
-        NodeConfig node = NodeConfig.read(config);
-        var rescue = new Rescue(node, folder, RecoverCommand::note);
-        try (var file = new RescueFile(out, node.seat().roster())) {
-            rescue.writeTo(file);
-            System.out.println(file.summary());
-        }
     }
 
     @Command(
@@ -194,7 +172,7 @@ final class RecoverCommand {
         return new NodeRecovery(NodeConfig.read(config), folder, RecoverCommand::note);
     }
 
-    private static void note(String text) {
+    static void note(String text) {
         System.err.println(SafeText.printable(text));
     }
 }

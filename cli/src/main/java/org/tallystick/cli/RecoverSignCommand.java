@@ -107,6 +107,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         requireGovernanceCopies(review, roster);
         requireNobodyStrayed(review, roster, signer);
         requireNoHaltingHole(review, roster);
+        requireSuppliesOfTheEmptied(review, roster, signer);
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
@@ -169,10 +170,30 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + " and those partitions would stay halted. These members lack them: " + names
                             + ". If an object store or a backup with them can be brought back, its member reports again."
                             + " If not, each of them moves its data folder aside and reports again from an empty one. Once all have,"
-                            + " every member runs `tally recover supply`, these with their old folders in place, or all that"
-                            + " those hold is lost. That plan gives up what follows the hole in its partition, and"
+                            + " every member runs `tally recover supply`, these with their old folders in place."
+                            + " That plan gives up what follows the hole in its partition, and"
                             + " `tally recover rescue` saves it. Only to leave those partitions halted until a store"
                             + " is back, add --without " + names.replace(" ", "") + ". See docs/guides/recovery.md.");
+        }
+    }
+
+    /** No report shows what their old folders hold, so the plan could give up whole logs without a LOSS (P1). */
+    private void requireSuppliesOfTheEmptied(RecoveryReview review, Roster roster, int signer) {
+        var silent = new ArrayList<>(review.emptiedWithoutASupply());
+        silent.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
+        if (!silent.isEmpty() && !review.isApproved()) {
+            String others = SafeText.memberNames(
+                    roster, silent.stream().filter(member -> member != signer).toList());
+            throw new CommandException(
+                    "Nothing was signed, because these have reported from empty data folders, or from backups and cold history, and have"
+                            + " not supplied since: " + SafeText.memberNames(roster, silent)
+                            + ". A folder that was moved aside may hold the only copy of messages, which the plan would lose unseen."
+                            + " Each runs `tally recover supply` with its old folder or latest backup in place, or on the empty"
+                            + " folder if it has neither."
+                            + (silent.equals(List.of(signer))
+                                    ? ""
+                                    : " Only if another member's supply cannot be had, add --without "
+                                            + others.replace(" ", "") + "."));
         }
     }
 

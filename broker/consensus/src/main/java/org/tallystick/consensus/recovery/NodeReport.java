@@ -48,6 +48,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
  * @param holes what it cannot read below its heads, or below the end of its cold history. This is its bare word too
  * @param approved the signatures of {@code enacted}, if the node has them
+ * @param restsOnColdHistory from level 4, whether its folder was empty or restored, and has taken what its object store holds
  */
 public record NodeReport(
         int group,
@@ -60,7 +61,8 @@ public record NodeReport(
         int children,
         List<QuorumProof> unreadable,
         List<HeightSpan> holes,
-        @Nullable ApprovedRecovery approved)
+        @Nullable ApprovedRecovery approved,
+        boolean restsOnColdHistory)
         implements Encodable {
     static final int MAX_HOLES_PER_PARTITION = 16;
 
@@ -200,7 +202,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null, 0, List.of(), List.of(), null);
+        this(group, member, number, counter, claims, enacted, null, 0, List.of(), List.of(), null, false);
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -214,6 +216,7 @@ public record NodeReport(
 
     /** Only a signature may follow. */
     private static NodeReport read(ByteReader in) {
+        int afterLists = 1 + Signature.BYTES;
         return new NodeReport(
                 in.u16(),
                 in.u8(),
@@ -223,13 +226,12 @@ public record NodeReport(
                 RecoveryBases.read(in),
                 in.optional(PlacementProof::read),
                 in.u8(),
-                in.remaining() > Signature.BYTES
-                        ? in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, QuorumProof::read)
-                        : List.of(),
-                in.remaining() > Signature.BYTES
+                in.remaining() > afterLists ? in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, QuorumProof::read) : List.of(),
+                in.remaining() > afterLists
                         ? in.list(MAX_HOLES_PER_PARTITION * (Catalog.MAX_HOSTED_PER_GROUP + 1), HeightSpan::read)
                         : List.of(),
-                in.remaining() > Signature.BYTES ? ApprovedRecovery.read(in) : null);
+                in.remaining() > afterLists ? ApprovedRecovery.read(in) : null,
+                in.remaining() == afterLists && in.bool());
     }
 
     @Override
@@ -247,6 +249,9 @@ public record NodeReport(
         }
         if (approved != null) {
             out.put(approved);
+        }
+        if (restsOnColdHistory) {
+            out.bool(true);
         }
     }
 }

@@ -136,6 +136,11 @@ public final class StoppedReplica {
 
     /** Halts the node, durably, and only then signs. Asking again for the same number gives the same report. */
     public NodeReport.WithSignature report(int number, SigningKey nodeKey, long wallMillis) {
+        return report(number, nodeKey, wallMillis, false);
+    }
+
+    public NodeReport.WithSignature report(
+            int number, SigningKey nodeKey, long wallMillis, boolean restsOnColdHistory) {
         RecoveryPlan.requireNumber(number);
         long used = Math.max(
                 status.isHalted() ? status.reportedFor() - 1 : status.enacted().number(),
@@ -185,7 +190,8 @@ public final class StoppedReplica {
                                 : 0,
                         List.copyOf(unreadable.values()),
                         holes,
-                        status.approved())
+                        status.approved(),
+                        restsOnColdHistory)
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 

@@ -33,8 +33,10 @@ import org.tallystick.consensus.recovery.RecoveryRefusedException;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -53,7 +55,8 @@ import org.tallystick.storage.journal.AppNumbers;
 /** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
 public final class NodeRecovery {
     private interface Step<T> {
-        T takeOn(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException;
+        T takeOn(StoppedReplica replica, Store store, RecoveredState state, @Nullable StrandedHistory inCold)
+                throws IOException;
     }
 
     private interface FolderStep<T> {
@@ -120,10 +123,11 @@ public final class NodeRecovery {
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
-        return onStoppedNode(hasCold, (replica, store, _) -> {
+        return onStoppedNode(hasCold, (replica, store, state, _) -> {
             List<Integer> cutOff = new SetAsideHistory(store, seat, folder).addTo(replica);
+            boolean restsOnColdHistory = hasCold && state.hasAmnesia() && isAtFourthLevel(state);
             NodeReport.WithSignature signed =
-                    replica.report(number, config.keys().signing(), System.currentTimeMillis());
+                    replica.report(number, config.keys().signing(), System.currentTimeMillis(), restsOnColdHistory);
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
             noteHoles(signed.report());
@@ -145,6 +149,13 @@ public final class NodeRecovery {
         });
     }
 
+    /** Before that, other members may run a release that cannot read the newer parts of reports and supplies. */
+    private boolean isAtFourthLevel(RecoveredState state) {
+        var catalog = new Catalog(seat.roster());
+        state.governance().forEach(catalog::apply);
+        return catalog.head().height() > 0 && catalog.level() >= FormatLevel.FOURTH;
+    }
+
     private void noteHoles(NodeReport report) {
         long partitions =
                 report.holes().stream().map(HeightSpan::partition).distinct().count();
@@ -163,7 +174,7 @@ public final class NodeRecovery {
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, store.recovered(), this::suppliedAfter);
         });
-        return onStoppedNode(hasCold, (replica, store, inCold) -> {
+        return onStoppedNode(hasCold, (replica, store, state, inCold) -> {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
             var anew = new Reattestation(
@@ -176,6 +187,7 @@ public final class NodeRecovery {
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
                 return writeSupply(
                         replica,
+                        null,
                         List.of(),
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         number,
@@ -191,7 +203,7 @@ public final class NodeRecovery {
                                 + " `tally recover report` first, and its report must be in " + folder.path() + ".");
             }
             var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), number);
-            folder.addReportsTo(planner).values().forEach(notes);
+            folder.addReportsTo(planner, _ -> {}).values().forEach(notes);
             if (planner.reporters() < seat.quorum()) {
                 throw new ConfigException(
                         "Nothing was done. What to supply follows from the reports, and " + folder.path()
@@ -211,6 +223,11 @@ public final class NodeRecovery {
                     .toList();
             return writeSupply(
                     replica,
+                    isAtFourthLevel(state)
+                            ? folder.statedReportOf(seat.member())
+                                    .map(NodeReport::digest)
+                                    .orElse(null)
+                            : null,
                     store.numberedApps(),
                     RecoveryFolder.Kind.BATCHES,
                     number,
@@ -242,6 +259,7 @@ public final class NodeRecovery {
 
     private long writeSupply(
             StoppedReplica replica,
+            @Nullable Digest ownReport,
             List<AppNumbers.App> apps,
             RecoveryFolder.Kind kind,
             int number,
@@ -258,6 +276,7 @@ public final class NodeRecovery {
                         kind.equals(RecoveryFolder.Kind.BATCHES)
                                 ? replica.status().signed()
                                 : null,
+                        ownReport,
                         apps,
                         (out, beyondGaps) -> {
                             ranges.accept(out, beyondGaps);
@@ -350,7 +369,7 @@ public final class NodeRecovery {
     public Enacted enact() throws IOException {
         SignedRecovery signed = folder.approved();
         dropWhatHasExpired();
-        return onStoppedNode(false, (replica, _, _) -> {
+        return onStoppedNode(false, (replica, _, _, _) -> {
             RecoveryPlan plan = signed.approved().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
             if (plan.group() == seat.groupId() && signed.approved().objectionIn(seat.roster()) == null) {
@@ -385,14 +404,15 @@ public final class NodeRecovery {
     /** @param hasCold true if cold history has just been added to the folder */
     private <T> T onStoppedNode(boolean hasCold, Step<T> step) throws IOException {
         return onDataFolder((store, cold) -> {
-            var replica = new StoppedReplica(seat, store.recovered(), journalOf(store), store);
+            RecoveredState state = store.recovered();
+            var replica = new StoppedReplica(seat, state, journalOf(store), store);
             if (!hasCold || cold == null) {
-                return step.takeOn(replica, store, null);
+                return step.takeOn(replica, store, state, null);
             }
             StrandedHistory stranded =
                     cold.updateOf(store, journalOf(store), seat, notes).stranded();
             stranded.addTo(replica);
-            return step.takeOn(replica, store, stranded);
+            return step.takeOn(replica, store, state, stranded);
         });
     }
 

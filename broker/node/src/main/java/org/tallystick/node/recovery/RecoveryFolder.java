@@ -180,10 +180,13 @@ public final class RecoveryFolder {
     }
 
     /** Gives the planner every report that is valid. Returns what is wrong with the others, by member. */
-    Map<Integer, String> addReportsTo(RecoveryPlanner planner) throws IOException {
+    Map<Integer, String> addReportsTo(RecoveryPlanner planner, Consumer<NodeReport> onValid) throws IOException {
         var problems = new TreeMap<Integer, String>();
         for (int member : membersWith(Kind.REPORT)) {
-            read(member, Kind.REPORT, NodeReport.WithSignature::read, report -> planner.addReport(member, report))
+            read(member, Kind.REPORT, NodeReport.WithSignature::read, signed -> {
+                        planner.addReport(member, signed);
+                        onValid.accept(signed.report());
+                    })
                     .ifPresent(problem -> problems.put(member, problem));
         }
         return problems;

@@ -18,6 +18,7 @@ import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.ScarceHistory;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -49,6 +50,10 @@ public final class RecoveryReview {
     private final Set<Integer> suppliers = new TreeSet<>();
 
     private final Set<Integer> damaged = new TreeSet<>();
+
+    /** The reports from empty folders, by member, until a supply is found that was made for them. */
+    private final Map<Integer, Digest> owingASupply = new TreeMap<>();
+
     private final RecoveryPlanner planner;
     private final ReceiptWitnesses witnesses;
     private final @Nullable RecoveryPlan approved;
@@ -94,7 +99,11 @@ public final class RecoveryReview {
             planner.addApproved(enactedFrom(kept, own));
         }
         witnesses = new ReceiptWitnesses(planner);
-        Map<Integer, String> invalid = folder.addReportsTo(planner);
+        Map<Integer, String> invalid = folder.addReportsTo(planner, report -> {
+            if (report.claims().isEmpty() || report.restsOnColdHistory()) {
+                owingASupply.put(report.member(), report.digest());
+            }
+        });
         children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
         receipts.forEach((file, receipt) -> addReceipt(file, receipt, own.group()));
         addSupplies(own, then);
@@ -189,6 +198,10 @@ public final class RecoveryReview {
             addEnds(member, file);
             if (file.isSignedFor(own.number(), then, own.group())) {
                 suppliers.add(member);
+                Digest report = owingASupply.get(member);
+                if (report != null && !file.isForAnotherReportThan(report)) {
+                    owingASupply.remove(member);
+                }
                 if (!file.isWhole()) {
                     damaged.add(member);
                     badSupplies.put(member, " (its history is damaged)");
@@ -320,6 +333,14 @@ public final class RecoveryReview {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * The members that have reported from empty folders and not supplied. Such a report says nothing of a folder that was moved aside,
+     * which may hold the only copy of any log (P1).
+     */
+    public List<Integer> emptiedWithoutASupply() {
+        return List.copyOf(owingASupply.keySet());
     }
 
     /** The members whose nodes are on a branch that an earlier recovery gave up. */

@@ -54,6 +54,8 @@ public final class Rescue {
     private final RecoveryFolder files;
     private final RecoveryBases bases;
     private final Consumer<String> notes;
+    private List<Batch> governance = List.of();
+    private @Nullable Catalog catalog;
 
     /** @throws ConfigException unless a quorum has signed a recovery of this node's group in that folder */
     public Rescue(NodeConfig config, Path folder, Consumer<String> notes) throws IOException {
@@ -82,8 +84,18 @@ public final class Rescue {
         }
     }
 
+    /** By the data folder's own governance log, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
+    public Catalog catalog() {
+        if (catalog == null) {
+            catalog = new Catalog(roster);
+            governance.forEach(catalog::apply);
+        }
+        return catalog;
+    }
+
     private void write(Store store, @Nullable GivenUpSegments cold, Sink sink) throws IOException {
         RecoveredState state = store.recovered();
+        governance = state.governance();
         var kept = new KeptHeights(
                 bases, List.of(state.recovery().enacted(), cold == null ? RecoveryBases.NONE : cold.enacted()));
         var onDisk = new HashMap<Integer, RecoveredPartition>();

@@ -31,7 +31,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 
 /**
- * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then the proofs in which its logs end, then its requests and votes for new certificates, then its signature. Ranges and
+ * What one node supplies: its last recovery, then from level 4 the hash of its member's report, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then the proofs in which its logs end, then its requests and votes for new certificates, then its signature. Ranges and
  * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
@@ -45,6 +45,7 @@ final class SupplyFile {
     private static final int REQUEST = 7;
     private static final int VOTE = 8;
     private static final int END = 9;
+    private static final int REPORT = 10;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -71,6 +72,7 @@ final class SupplyFile {
             int number,
             SigningKey nodeKey,
             @Nullable SignedRecovery last,
+            @Nullable Digest ownReport,
             List<AppNumbers.App> apps,
             BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers,
@@ -84,6 +86,9 @@ final class SupplyFile {
             };
             if (last != null) {
                 hashed.accept(out -> out.u8(RECOVERY).put(last));
+            }
+            if (ownReport != null) {
+                hashed.accept(out -> out.u8(REPORT).put(ownReport));
             }
             apps.forEach(app -> hashed.accept(out -> out.u8(APP).put(app)));
             boolean isWhole = ranges.test(
@@ -102,6 +107,11 @@ final class SupplyFile {
     /** The recovery that its node had last enacted, not yet verified. */
     Optional<SignedRecovery> lastRecovery() throws IOException {
         return partsOfKind(RECOVERY, SignedRecovery::read, 1).stream().findFirst();
+    }
+
+    /** True if its member has reported anew since. It then leaves out what only the earlier report claimed. */
+    boolean isForAnotherReportThan(Digest report) throws IOException {
+        return partsOfKind(REPORT, Digest::read, 1).stream().anyMatch(stated -> !stated.equals(report));
     }
 
     /** Those that its node's journal knows by number, not yet verified. Another node's rot may have taken its only record of one. */
@@ -155,7 +165,7 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else if (part[0] < RECOVERY || part[0] > END) {
+            } else if (part[0] < RECOVERY || part[0] > REPORT) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
                 lastHeight = next.range().last().height();

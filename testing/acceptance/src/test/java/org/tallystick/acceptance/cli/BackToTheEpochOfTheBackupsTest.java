@@ -77,6 +77,10 @@ class BackToTheEpochOfTheBackupsTest {
             Path latest = hasAnybodyTheRoster ? folder.resolve("latest.json") : rosterFromColdHistory(exchange);
             Files.copy(latest, exchange.files.rosterFile(), REPLACE_EXISTING);
             restoreAndReport(exchange, 1);
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                exchange.tally("recover supply " + exchange.files.configFile(member) + " recovery-1")
+                        .succeeded();
+            }
             signAndEnact(exchange, 1);
 
             assertThatTheLogGoesOn(exchange);

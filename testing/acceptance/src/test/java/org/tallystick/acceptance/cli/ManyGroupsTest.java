@@ -147,6 +147,9 @@ class ManyGroupsTest {
         for (int member = 0; member < MEMBERS; member++) {
             tally("recover report --number 1 " + member + ".json recovery").succeeded();
         }
+        for (int member = 0; member < 2; member++) {
+            tally("recover supply " + member + ".json recovery").succeeded();
+        }
         Files.write(folder.resolve("recovery/stray.receipt"), ofAnotherGroup.encode());
         String sign = "recover sign recovery --roster exchange/roster.json --authority ";
         tally(sign + exchange.folder().authorityFile(0)).failedSaying("pass --charters");

@@ -3,6 +3,7 @@ package org.tallystick.acceptance.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,12 +30,14 @@ class OnePlanForEachNumberTest {
         for (int member = 0; member < 3; member++) {
             report(member);
         }
+        supply(3);
         sign("first.key").succeeded();
         Files.move(folder.resolve("first.key"), folder.resolve("second.key"));
         sign("second.key").succeeded();
         Files.move(folder.resolve("second.key"), folder.resolve("third.key"));
 
         report(3);
+        supply(4);
 
         sign("third.key").failedSaying("has signed another plan", "higher number");
         sign("other-member.key").succeeded();
@@ -47,12 +50,23 @@ class OnePlanForEachNumberTest {
         for (int member = 0; member < 3; member++) {
             report(member);
         }
+        supply(3);
 
         sign("first.key").succeeded();
     }
 
     private void report(int member) throws IOException {
-        new NodeRecovery(NodeConfig.read(exchange.configFile(member)), folder.resolve("recovery"), _ -> {}).report(1);
+        nodeOf(member).report(1);
+    }
+
+    private void supply(int members) throws IOException {
+        for (int member = 0; member < members; member++) {
+            nodeOf(member).supply(List.of());
+        }
+    }
+
+    private NodeRecovery nodeOf(int member) {
+        return new NodeRecovery(NodeConfig.read(exchange.configFile(member)), folder.resolve("recovery"), _ -> {});
     }
 
     private Result sign(String key) {

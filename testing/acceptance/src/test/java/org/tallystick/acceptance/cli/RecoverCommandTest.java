@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -33,9 +30,16 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.config.CharterFile;
 import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
@@ -275,6 +279,7 @@ class RecoverCommandTest {
         sign(0, others).failedSaying("an earlier recovery gave up", nameOf(5), nameOf(6), "from an empty one");
         LAST_TWO.forEach(member -> exchange.node(member).wipe());
         report(2, LAST_TWO);
+        LAST_TWO.forEach(member -> onNode("supply", member).succeeded());
         willing.forEach(member -> sign(member, others).succeeded());
         enactAndStart(willing);
 
@@ -310,8 +315,9 @@ class RecoverCommandTest {
         Path old = Files.move(dataOf(holder), folder.resolve("old"));
         exchange.node(5).wipe();
         report(2, ALL);
-        FIVE.forEach(member -> onNode("supply", member).succeeded());
-        assertThat(sign(0, " --check").succeeded().out()).doesNotContain("LOSS");
+        ALL.subList(0, holder).forEach(member -> onNode("supply", member).succeeded());
+        assertThat(sign(0, " --check" + without(List.of(holder))).succeeded().out())
+                .doesNotContain("LOSS");
         Files.move(dataOf(holder), folder.resolve("empty"));
         Files.move(old, dataOf(holder));
         onNode("supply", holder).succeeded();
@@ -351,7 +357,7 @@ class RecoverCommandTest {
         NodeReport real = file.read();
         List<HeightSpan> holes = List.of(new HeightSpan(1, 1, 1));
         file.write(new NodeReport(
-                0, member, 1, real.counter(), real.claims(), real.enacted(), null, 0, List.of(), holes, null));
+                0, member, 1, real.counter(), real.claims(), real.enacted(), null, 0, List.of(), holes, null, false));
     }
 
     /** All report from empty folders, and the first member's supply comes first without its recovery, as a liar's might. */
@@ -372,11 +378,11 @@ class RecoverCommandTest {
         report(2, FIVE);
         Files.move(dataOf(0), folder.resolve("reported-0"));
         Files.move(folder.resolve("backup-0"), dataOf(0));
-        onNode("supply", 0).succeeded();
+        FIVE.forEach(member -> onNode("supply", member).succeeded());
         String check = without(LAST_TWO) + " --check";
         String plan = sign(1, check).succeeded().out();
 
-        dropFirstPart(folder.resolve("recovery/" + nameOf(0) + ".batches"));
+        dropFirstPartAndSignAgain(0, 2);
 
         sign(1, check).failedSaying("the proof of recovery 1", "--earlier");
         sign(1, check + " --earlier recovery").failedSaying("not the folder of an earlier recovery");
@@ -391,12 +397,28 @@ class RecoverCommandTest {
         assertThat(read(" --only-member " + nameOf(1))).containsSubsequence("first", "second");
     }
 
-    private static void dropFirstPart(Path supply) throws IOException {
-        byte[] bytes = Files.readAllBytes(supply);
-        int start = "tallystick-recovery-batches-1\n".length();
-        int end = start + Integer.BYTES + ByteBuffer.wrap(bytes).getInt(start);
-        Files.write(supply, Arrays.copyOf(bytes, start));
-        Files.write(supply, Arrays.copyOfRange(bytes, end, bytes.length), StandardOpenOption.APPEND);
+    private void dropFirstPartAndSignAgain(int member, int number) throws IOException {
+        Path supply = folder.resolve("recovery/" + nameOf(member) + ".batches");
+        var in = new ByteReader(Files.readAllBytes(supply));
+        var out = new ByteWriter().raw(in.raw("tallystick-recovery-batches-1\n".length()));
+        var _ = in.raw(in.u32());
+        var hash = new Digest(0, 0, 0, 0);
+        for (byte[] part = in.raw(in.u32()); in.remaining() > 0; part = in.raw(in.u32())) {
+            out.u32(part.length).raw(part);
+            byte[] chained = new ByteWriter().put(hash).raw(part).toArray();
+            hash = Sha256.hash(Sha256.Domain.RECOVERY, chained, 0, chained.length);
+        }
+        Digest whole = hash;
+        Signature signature = NodeConfig.read(exchange.folder().configFile(member))
+                .keys()
+                .signing()
+                .sign(SignaturePurpose.SUPPLY.message(
+                        exchange.roster().exchange(),
+                        signed ->
+                                signed.string("batches").u32(number).bool(true).put(whole)));
+        Files.write(
+                supply,
+                out.u32(2 + Signature.BYTES).u8(3).bool(true).put(signature).toArray());
     }
 
     @Test

@@ -84,6 +84,7 @@ class RecoveryFromARottenDiskTest {
         Files.move(old, data);
         onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "copy without index/", "Never delete");
 
+        supplyFrom(WIPED);
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
         resume(WIPED);
         assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
@@ -144,6 +145,7 @@ class RecoveryFromARottenDiskTest {
 
     private void assertThatOnlyTheRottenMessageIsLost(boolean mustBeNamed) {
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        supplyFrom(WIPED);
         sign(0).failedSaying("`tally recover supply`");
         onNode("supply", SURVIVOR).failedSaying("is incomplete");
         String options = mustBeNamed ? " --without " + exchange.roster().memberName(SURVIVOR) : "";
@@ -177,6 +179,7 @@ class RecoveryFromARottenDiskTest {
         rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
 
         ALL.forEach(member -> onNode("report --number 1", member).succeeded());
+        supplyFrom(List.of(0, 1));
         Path empty = Files.move(data, folder.resolve("empty"));
         Files.move(old, data);
         onNode("supply", BEHIND).succeeded();
@@ -206,7 +209,7 @@ class RecoveryFromARottenDiskTest {
 
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
-        onNode("supply", BEHIND).succeeded();
+        supplyFrom(WIPED);
         onNode("supply", SURVIVOR).succeeded();
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
         resume(WIPED);
@@ -229,6 +232,7 @@ class RecoveryFromARottenDiskTest {
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
         onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        supplyFrom(WIPED);
         onNode("rescue --out lost.jsonl", SURVIVOR).failedSaying("approval");
         ALL.forEach(member -> assertThat(sign(member).succeeded().out()).contains("LOSS  kept to height 0"));
 
@@ -310,7 +314,7 @@ class RecoveryFromARottenDiskTest {
 
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged", "supply");
-        onNode("supply", BEHIND).succeeded();
+        supplyFrom(WIPED);
         onNode("supply", SURVIVOR).succeeded();
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
         resume(ALL);
@@ -328,6 +332,7 @@ class RecoveryFromARottenDiskTest {
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged");
         onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        supplyFrom(WIPED);
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).contains("LOSS  kept to height 1"));
         onNode("rescue --out lost.jsonl", SURVIVOR).succeeded();
 
@@ -350,6 +355,10 @@ class RecoveryFromARottenDiskTest {
                             + " --only-member " + exchange.roster().memberName(member))
                     .succeeded());
         }
+    }
+
+    private void supplyFrom(List<Integer> members) {
+        members.forEach(member -> onNode("supply", member).succeeded());
     }
 
     private Result sign(int member) {

@@ -47,6 +47,10 @@ class RecoverySignKnowsOfAddedGroupsTest {
             tally(folder, "recover report " + files.configFile(member) + " recovery --number 1")
                     .succeeded();
         }
+        for (int member = 0; member < 4; member++) {
+            tally(folder, "recover supply " + files.configFile(member) + " recovery")
+                    .succeeded();
+        }
         String sign = "recover sign recovery --authority " + files.authorityFile(0) + " --roster " + files.rosterFile();
 
         supplyEmptyCopies(folder, files, 1, 1);
@@ -119,7 +123,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
                 .filter(claim -> mayHold && claim.partition() != Catalog.GOVERNANCE_PARTITION)
                 .toList();
         file.write(new NodeReport(
-                0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of(), List.of(), null));
+                0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of(), List.of(), null, false));
         return !claims.isEmpty();
     }
 }

@@ -40,7 +40,8 @@ class RottenJournalAfterNewKeysTest {
 
             Files.move(data, folder.resolve("empty"));
             Files.move(old, data);
-            onNode(exchange, "supply", 0).succeeded();
+            List.of(0, 1, 2)
+                    .forEach(member -> onNode(exchange, "supply", member).succeeded());
             onNode(exchange, "supply", SURVIVOR).succeeded();
 
             assertThat(exchange.as(1, "recover sign recovery").succeeded().out())

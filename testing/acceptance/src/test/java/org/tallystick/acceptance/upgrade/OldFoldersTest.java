@@ -214,6 +214,8 @@ class OldFoldersTest {
     void withARecoveryThatWasSignedAndNotEnacted() throws Exception {
         OldSample.forEachLevel("recovery-signed", folder, sample -> {
             sample.vouchForFolders();
+            sample.tally("recover sign recovery --authority customs/authority.key --roster roster.json")
+                    .succeeded();
             for (String member : sample.exchange.roster().memberNames()) {
                 sample.tally("recover enact " + member + "/node.json recovery").succeeded();
             }

@@ -1,0 +1,65 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.offline.RecordOpener;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.recovery.Rescue;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rescue",
+        description =
+                "If the signed plan has a LOSS: write the lost messages that the node's data folder or cold history still holds to a file.")
+final class RecoverRescueCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "CONFIG", description = RecoverCommand.CONFIG)
+    private Path config = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "FOLDER", description = RecoverCommand.FOLDER)
+    private Path folder = Path.of("");
+
+    @Option(names = "--out", paramLabel = "FILE", required = true, description = RescueFile.OUT)
+    private Path out = Path.of("");
+
+    @Option(
+            names = "--authority",
+            paramLabel = "FILE",
+            description = "The authority key of a member that reads encrypted topics, to open their messages.")
+    private @Nullable Path authorityFile;
+
+    @Mixin
+    private KeyringOptions keyring = new KeyringOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        NodeConfig node = NodeConfig.read(config);
+        Roster roster = node.seat().roster();
+        var rescue = new Rescue(node, folder, RecoverCommand::note);
+        try (var file = new RescueFile(out, roster, sealedLines(rescue, roster))) {
+            rescue.writeTo(file);
+            System.out.println(file.summary("This node holds no intact message that the recovery gives up."));
+        }
+        return 0;
+    }
+
+    private SealedLines sealedLines(Rescue rescue, Roster roster) {
+        if (authorityFile == null) {
+            return new SealedLines(_ -> Optional.empty(), "no --authority was given");
+        }
+        SigningKey authority = RosterCommand.readAuthority(authorityFile);
+        int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
+        ClientProfile reader = SealedLines.readerWith(authority, member, roster, keyring);
+        return new SealedLines(
+                partition -> RecordOpener.of(partition, rescue.catalog(), reader),
+                "this data folder's governance log has no key of their topic");
+    }
+}
