@@ -258,7 +258,7 @@ final class LogReader {
      * disk, so a member can vouch for a saved position while its object store is down.
      */
     @Nullable
-    SequenceProof unchangedRow(int partition, PublisherId publisher) {
+    SequenceProof unchangedRow(int partition, PublisherId publisher, CheckpointRows shown) {
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         if (latest == null || !mayShow(latest.batch())) {
             return null;
@@ -269,8 +269,10 @@ final class LogReader {
                 || history.heightOfLatest(partition, publisher).orElse(0L) > height) {
             return null;
         }
-        return history.sequencesBefore(partition, height)
-                .map(table -> table.prove(publisher.rowKey()))
+        return shown.of(
+                        latest.batch().header().hash(),
+                        publisher.rowKey().member(),
+                        () -> history.sequencesBefore(partition, height).map(table -> table.prove(publisher.rowKey())))
                 .map(rows -> new SequenceProof(
                         rows.entryOf(publisher).orElse(new SequenceEntry(publisher, 0, 0)), rows, latest))
                 .orElse(null);

@@ -66,7 +66,8 @@ final class QueryHandler {
                 () -> isOwn(query.publisher()) && session.mayPublish(partition),
                 isNamed,
                 (log, reach) -> {
-                    SequenceProof row = isNamed ? log.unchangedRow(partition, query.publisher()) : null;
+                    SequenceProof row =
+                            isNamed ? log.unchangedRow(partition, query.publisher(), shard.checkpointRows) : null;
                     if (row != null) {
                         // In a FinalSequence it would be a false proof of absence, to a client that a liar has told of
                         // an expiry.

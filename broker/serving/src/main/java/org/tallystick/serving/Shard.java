@@ -33,6 +33,7 @@ public final class Shard {
     final PlacementIndex placements;
     final MemoryQuotas memoryQuotas;
     final AdmissionController admission;
+    final CheckpointRows checkpointRows = new CheckpointRows();
     final DiskReads promptReads;
     final DiskReads backlogReads;
     final DiskReads coldReads;

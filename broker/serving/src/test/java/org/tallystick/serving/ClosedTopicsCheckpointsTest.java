@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,7 @@ import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -124,5 +126,23 @@ class ClosedTopicsCheckpointsTest {
                 .singleElement()
                 .extracting("expired.entry.nextSequence")
                 .isEqualTo(5L);
+    }
+
+    @Test
+    void theRowsOfACheckpointAreWorkedOutOnceAndThoseOfTheNextAnew() {
+        var log = new LogReader(node.history, node.inspector::roster, Long.MAX_VALUE);
+        var shown = new CheckpointRows();
+        SequenceProof first = log.unchangedRow(SECRETS, node.bank.publisher(), shown);
+        assertThat(log.unchangedRow(SECRETS, node.bank.publisher(), shown))
+                .extracting(SequenceProof::rows)
+                .isSameAs(Objects.requireNonNull(first).rows());
+
+        node.certify(node.slice(node.bank, SECRETS, 5, "six"));
+        node.checkpoint(SECRETS, 0);
+        node.syncAndRun();
+
+        assertThat(log.unchangedRow(SECRETS, node.bank.publisher(), shown))
+                .extracting("entry.nextSequence")
+                .isEqualTo(6L);
     }
 }

@@ -2,6 +2,8 @@ package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -31,6 +33,9 @@ import org.tallystick.ledger.roster.AppId;
  */
 final class LagSurvey {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    /** More would only wait behind each other at the members, until those seemed not to answer. */
+    private static final int MAX_GROUPS_UNDER_WAY = 32;
 
     private record Name(String app, String name) {
         static final Comparator<Name> ORDER = Comparator.comparing(Name::app).thenComparing(Name::name);
@@ -60,16 +65,20 @@ final class LagSurvey {
     /** By app, group, topic and partition. */
     List<GroupLag> since(long timeMillis) {
         try {
-            var positions = new TreeMap<Name, CompletableFuture<GroupPositions>>(Name.ORDER);
+            var groups = new TreeSet<>(Name.ORDER);
             for (Name register : registersWrittenSince(timeMillis)) {
-                groupsIn(register)
-                        .forEach(group -> positions.computeIfAbsent(new Name(register.app, group), this::positionsOf));
+                groupsIn(register).forEach(group -> groups.add(new Name(register.app, group)));
             }
-            List<CompletableFuture<List<GroupLag>>> lags = positions.entrySet().stream()
-                    .map(group -> group.getValue()
-                            .thenCompose(saved -> meter.of(group.getKey().app, group.getKey().name, saved)))
-                    .toList();
-            return lags.stream().flatMap(lag -> lag.join().stream()).toList();
+            var lags = new ArrayList<GroupLag>();
+            var underWay = new ArrayDeque<CompletableFuture<List<GroupLag>>>();
+            for (Name group : groups) {
+                if (underWay.size() == MAX_GROUPS_UNDER_WAY) {
+                    lags.addAll(underWay.remove().join());
+                }
+                underWay.add(positionsOf(group).thenCompose(saved -> meter.of(group.app, group.name, saved)));
+            }
+            underWay.forEach(lag -> lags.addAll(lag.join()));
+            return List.copyOf(lags);
         } catch (CompletionException e) {
             throw e.getCause() instanceof ClientException cause ? cause : e;
         }

@@ -6,16 +6,14 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * One run of {@link QuorumQuery#askForLastSlice}. A member cannot show a slice that has left its disk while its object store is down.
- * So if too few have answered, all are asked for the publisher's row, which needs only the disk. A member whose row goes no further than
+ * So if too few have answered, the others are asked for the publisher's row, which needs only the disk. A member whose row goes no further than
  * what another has proved counts as if it had shown that itself.
  */
 final class LastSliceQuery {
@@ -40,25 +38,29 @@ final class LastSliceQuery {
 
     void ask() {
         ProvenLastSlice asking = inquiries.get();
-        run(asking::question, ProvenLastSlice::accept, () -> {
-            if (!hasQuorum()
-                    && asking.isOfANamedId()
-                    && hasAnyReplied
-                    && heard.cardinality() < route.members.all().size()) {
-                run(asking::questionOfRow, ProvenLastSlice::acceptRow, this::finish);
-            } else {
-                finish();
-            }
-        });
-    }
-
-    private void run(LongFunction<ToNode> question, Round round, Runnable then) {
         QuorumQuery.runUntil(
                 route,
-                question,
-                (member, answer) -> take(round, member, answer),
+                asking::question,
+                (member, answer) -> take(ProvenLastSlice::accept, member, answer),
                 any -> hasQuorum(),
-                any -> then.run());
+                any -> askForRowsIfNeeded(asking));
+    }
+
+    private void askForRowsIfNeeded(ProvenLastSlice asking) {
+        if (hasQuorum()
+                || !asking.isOfANamedId()
+                || !hasAnyReplied
+                || heard.cardinality() == route.members.all().size()) {
+            finish();
+            return;
+        }
+        QuorumQuery.runAmongTheRest(
+                route,
+                (BitSet) heard.clone(),
+                asking::questionOfRow,
+                (member, answer) -> take(ProvenLastSlice::acceptRow, member, answer),
+                any -> hasQuorum(),
+                any -> finish());
     }
 
     private boolean take(Round round, int member, ToClient answer) throws InvalidProofException {

@@ -4,6 +4,7 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,23 @@ public final class QuorumQuery {
         ask(route, route.members.all(), question, check, isEnough, false, whenDone);
     }
 
+    /** Goes on from an earlier question to all members, and asks only those whose answers are still missing. */
+    static void runAmongTheRest(
+            Route route,
+            BitSet answered,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            IntPredicate isEnough,
+            IntConsumer whenDone) {
+        var query = new QuorumQuery(route, whenDone);
+        answered.stream().forEach(member -> query.counted.add(member, true));
+        query.timeout.setIn(SLOW_RETRY_MICROS);
+        List<Integer> rest = route.members.all().stream()
+                .filter(member -> !answered.get(member))
+                .toList();
+        query.askEach(route, rest, question, check, isEnough, false);
+    }
+
     /** Asks only f + 1 members, of which one is honest, and first those that cost no handshake. */
     public static void runWithAFew(
             Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
@@ -169,29 +187,38 @@ public final class QuorumQuery {
             IntPredicate isEnough,
             boolean isPatient,
             IntConsumer whenDone) {
-        var query = new QuorumQuery(route, whenDone);
+        new QuorumQuery(route, whenDone).askEach(route, members, question, check, isEnough, isPatient);
+    }
+
+    private void askEach(
+            Route route,
+            List<Integer> members,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            IntPredicate isEnough,
+            boolean isPatient) {
         if (route.isOffline()) {
-            query.finish();
+            finish();
             return;
         }
-        query.outstanding.addAll(members);
+        outstanding.addAll(members);
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
         for (int member : members) {
-            query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
+            askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
                 try {
-                    if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
+                    if (!isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
                         if (isCounted(route, link, answer) && !link.isUnconfirmed()) {
-                            query.counted.add(member, true);
+                            counted.add(member, true);
                         }
                         if (!isPatient) {
                             // The rest get only so long once one member has answered.
-                            query.timeout.setIn(SLOW_RETRY_MICROS);
+                            timeout.setIn(SLOW_RETRY_MICROS);
                         }
                     }
                 } finally {
-                    query.outstanding.remove(member);
-                    if (isEnough.test(query.answers()) || query.outstanding.isEmpty()) {
-                        query.finish();
+                    outstanding.remove(member);
+                    if (isEnough.test(answers()) || outstanding.isEmpty()) {
+                        finish();
                     }
                 }
             });
