@@ -70,7 +70,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
 | [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
 | [bug-new-core-60](bug-new-core-60.md) | NEW-CORE-60: nodes on a lost branch of the governance log cannot be rebuilt once a topic has been created (open) |
-| [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one has undone stops a subscriber with `DIVERGED` (open while no quorum answers) |
+| [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one had undone stopped a subscriber with `DIVERGED` |
 | [bug-new-core-62](bug-new-core-62.md) | NEW-CORE-62: after a power cut, group 0 logged messages of an app whose revocation had been confirmed |
 | [bug-new-core-63](bug-new-core-63.md) | NEW-CORE-63: a trickle of old decisions ended a node's doubt, and group 0 trimmed under the old retention |
 | [bug-new-core-64](bug-new-core-64.md) | NEW-CORE-64: a restart made a following node forget that its governance log is a lost branch |
@@ -357,7 +357,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-102](bug-new-client-102.md) | NEW-CLIENT-102: liars who vouched for a wrong clock let messages overtake a refused one |
 | [bug-new-client-110](bug-new-client-110.md) | NEW-CLIENT-110: a question to all members waited minutes for one that was silent |
 | [bug-new-client-103](bug-new-client-103.md) | NEW-CLIENT-103: partitions that were dated ahead held up all of a publisher's others |
-| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept |
+| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stopped a subscriber whose messages were all kept |
+| [bug-stress-302](bug-stress-302.md) | STRESS-302: with 12,000 saved groups, `tally lag` failed and blamed healthy members |
 | [a-used-up-count-of-saves](a-used-up-count-of-saves.md) | A thief used up a group's count of saves, and the next save under a fresh key spoilt its positions for good |
 | [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
 | [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
@@ -608,6 +609,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |
 | [bug-gw-1901](bug-gw-1901.md) | GW-1901: a plain record's dead letter is refused for its topic's name |
 | [bug-client-1901](bug-client-1901.md) | CLIENT-1901: a restarted publisher is told that a logged message was not published (open) |
+| [bug-gw-1901](bug-gw-1901.md) | GW-1901: a plain record's dead letter is refused for its topic's name (open) |
+| [bug-client-1901](bug-client-1901.md) | CLIENT-1901: a restarted publisher was told that a logged message was not published |
 | [bug-gw-1802](bug-gw-1802.md) | GW-1802: a timestamp a little too far ahead made producers without idempotence double or reorder records |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |
@@ -635,6 +638,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-10](bug-kb-10.md) | KB-10: an expelled member kept its node in a group that was added meanwhile |
 | [bug-ops-210](bug-ops-210.md) | OPS-210: a charter brought a retired node key back |
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
+| [bug-ops-2001](bug-ops-2001.md) | OPS-2001: `recover sign` could give up every log in silence |
 | [bug-ops-702](bug-ops-702.md) | OPS-702: a new member was charged for its predecessor's messages |
 | [bug-ops-705](bug-ops-705.md) | OPS-705: an old publisher's messages were logged but never acknowledged |
 | [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up (open as a halt beyond 100,000 bases) |

@@ -15,5 +15,7 @@ If the keys change before that, the subscriber asks a quorum where the log start
 **Cost.** That partition delivers nothing until a quorum has answered. At first it still stopped after an outage of 30 s. Now only the time in which a quorum answers counts (`#soDoesOneThatNoQuorumBearsOutForMinutes`).
 Dropping the limit altogether failed: after a forged trim point the members answer without ever settling the question, and the app was never told.
 
-**What nobody can tell.** It still stops if it took something else without a quorum before the gap. The hashes between that and the trim point are gone from every member, so thieves' forgeries would look the same (`#aTrueTrimPointDoesNotBearOutAForgeryBeforeIt`).
-The error says only that it cannot be checked. `#aTrueMessageThatWasTakenWithoutAQuorumOutlastsATrimAndAChangeOfKeys` is marked for that.
+**What nobody can tell.** It stops if it took something else without a quorum before the gap. The hashes between that and the trim point are gone from every member, so thieves' forgeries would look the same (`#aTrueTrimPointDoesNotBearOutAForgeryBeforeIt`).
+That error was `BAD_DATA`, which claims a proof that nobody has. It is now `UNVERIFIABLE`, in both histories (`#aTrueMessageThatCanNoLongerBeCheckedIsNotCalledBad`).
+
+It is not `UNCONFIRMED`, since no quorum can ever confirm it, and an app should know from the failure alone whether the partition goes on. To report it and read on, as after a gap, was weighed too. But the jump itself may be the thieves', and would then skip messages that the true log still has.

@@ -15,6 +15,23 @@ In 58000165 no clock stepped, but the clocks were apart. The predecessor's start
 
 **An attempt that failed.** A process that had never been acknowledged yielded to nobody. The marked test passed, and [LIB-206](bug-lib-206.md) and [CORE-1401](bug-core-1401.md) came back: a replaced process was logged after its successor, which is worse than a stop.
 
-**A count of starts was weighed, and not built.** Each start of a named publisher could raise a number in a register, which would order the starts without clocks. But a register is itself written by a named publisher, whose restarts would need the same. It would also take a publisher ID for each name, and make publishing wait while the registers are full or their nodes are down.
+**Why no fact replaces the clocks.** The plan was to order starts by a record in the member's brief registers. It was designed and not built, since every rule without clocks fails in a more ordinary case.
+Take a process that is cut off from its start, and later finds another's session in the log. In one history that is a dead predecessor's, and the clocks have stepped back. In the other, a supervisor has started a successor meanwhile, and all clocks are right.
+The process and the members see the same in both. A rule that never stops the only process must overtake in both, so the replaced process is logged after its successor, and stops it. That is [LIB-206](bug-lib-206.md) again, and it takes only a cut line. A start record does just that, because the cut-off process logs its record last.
 
-**Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left.
+A record would help a process that reaches the exchange at its start. These are the designs for that, none of which was measured.
+
+| The fact | What it would cost |
+|---|---|
+| The offset of a start record, under a throwaway ID | Every start waits for the registers' group, so one group's outage stops restarted publishers in all others (P8), as in [HIST-204](bug-hist-204.md). It takes one of the member's publisher IDs for minutes. The offset, two recoveries' numbers and the room for further sessions do not fit the 61 free bits. |
+| A count of starts in a register | It fits, and waits for that group too. Each name takes a lasting row there, or an app's processes fence each other over one. An older library takes such a session for a wrong date, and overtakes it. |
+| The certified time of a start record | It needs no new scale, and waits for that group too. After clocks have stepped back that time stands still, and starts then have no order. |
+| The highest session or certified time in the group's logs, read at the start | It needs a new question that scans every partition. A dead predecessor's first slice can still be logged after it. |
+| A logical clock that nodes keep, with a quorum's signatures | It needs no other group, but new messages, a new record in the journal, and a second round trip at each start. |
+| The last session, in a file beside the profile | It does nothing for a restart on another machine, or in a new container. |
+
+To fall back on the clocks while the record cannot be logged would keep P8 and the cut-off case. It would keep this bug too, in a narrower form, and all of `Seniority` beside a second mechanism.
+
+**What the error says.** It said that another process had taken the ID over, which only clocks suggested. A process that has had no turn in the partition is now told what is known: another has used the ID, and the clocks date its start later. It is also told to make a new publisher if no other runs. The stop remains.
+
+**Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left. `#aProcessThatWasCutOffSinceItsStartDoesNotFenceItsSuccessor` is the other history.

@@ -1,4 +1,4 @@
-# NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept
+# NEW-CLIENT-91: a lost checkpoint stopped a subscriber whose messages were all kept
 
 **How it shows.** A tester of the last fixes saw it on real processes, with three subscribers of three. Each had read one message. Recovery 1 lost the next, and recovery 2 brought that back.
 Both kept the message that had been read, yet each subscriber stopped with `DIVERGED`. Nothing wrong was delivered.
@@ -22,11 +22,20 @@ It also goes back if the new log contradicts the checkpoint below the base, and 
 
 **Cost.** One batch is read for each idle partition, as for any saved position. The gateway needs only offsets, so it asks `spanOfOffsets`.
 
-**What no position can show.** If the last message had expired when the position was taken, the trim point stands in, and a loss that reaches below the trim point gives `DIVERGED`. So does the loss of a checkpoint whose position
-the previous release saved, or that was taken while no member served the batch within the request's timeout.
+**Third fix, for positions that hold only the checkpoint.** Those are of level 1, or were taken while no member served the batch. This page said that the batch cannot be fetched afterwards, by two histories. In one, the recovery's base is the batch that the checkpoint followed. In the other it is a lock that a later view abandoned, with as many other messages.
+It claimed that the members hold the same in both, which was wrong. In the first they hold that batch's certificate from before the recovery, and an abandoned lock never had one. All that a quorum votes for after a certificate extends the certified batch.
 
-**Why the batch cannot be fetched afterwards.** Take two histories. In one, the recovery's base is the batch that the checkpoint followed. In the other it is a lock that a later view abandoned, with as many other messages, and every disk that held its rival is lost.
-The members hold the same in both, and the position has only a hash whose preimage is gone. To go on in the first is to skip messages in silence in the second.
-Refusing to hand out such a position would not help those that exist, and would make `span` fail whenever the last message lies in stores that are down.
+So before it stops, the subscriber fetches the kept log's batch of the last offset that it has read, and `LostPosition` judges it.
 
-**Test.** `LostCheckpointTest`.
+| That batch | Verdict |
+|---|---|
+| It ends at the position's offset, lies lower, and was certified in the position's recovery, in no later view. | Only checkpoints are lost, and reading goes on. |
+| The same, but its certificate is a later one, or the log is trimmed to a point below the position. | `UNVERIFIABLE`. |
+| The log is shorter, or that batch ends elsewhere, lies as high or was logged after the loss. | `DIVERGED`. |
+| No member serves it. | `UNCONFIRMED` after 5 s, and the subscriber goes on asking. |
+
+The look-up for new positions, `LastMessages`, could not simply be used again. It dates an inherited batch by the recovery's base, which an abandoned lock has too.
+
+A position does not say whether its batch had messages, so a true loss at the end of a batch now costs that look-up as well. Once the log is trimmed past the recovery's base, nothing is left to compare. The error is then `DIVERGED`, which says only what is proven: a recovery gave the pinned batch up.
+
+**Test.** `LostCheckpointTest`, whose cases with a bare checkpoint are those four rows.

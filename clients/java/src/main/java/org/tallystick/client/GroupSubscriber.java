@@ -123,6 +123,9 @@ public final class GroupSubscriber implements AutoCloseable {
             try {
                 withheld.addAll(subscriber.poll(Duration.ofNanos(waitNanos)));
             } catch (ClientException e) {
+                if (e.failure() == Failure.UNCONFIRMED) {
+                    throw e;
+                }
                 if (partitionOf(e).isEmpty()) {
                     stoppedAtNanos = OptionalLong.of(stoppedAtNanos.orElseGet(System::nanoTime));
                     throw e;

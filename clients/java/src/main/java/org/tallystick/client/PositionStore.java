@@ -306,7 +306,7 @@ public final class PositionStore implements AutoCloseable {
 
     static boolean isOvertaken(Throwable error) {
         return causeOf(error) instanceof ClientException known
-                && (known.failure() == Failure.SEQUENCE_CONFLICT || known.failure() == Failure.FENCED);
+                && (known.failure() == Failure.SEQUENCE_CONFLICT || known.isDueTo(Failure.FENCED));
     }
 
     private static Throwable causeOf(Throwable error) {

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.tallystick.knownbugs.KnownBug;
 
 /** This is the seed that found the bug. A change of timing can make it pass without a fix, and it then needs a story. */
 @Tag("slow")
 class FencedResendTest {
     @Test
-    @KnownBug("CLIENT-1901")
     void aLoggedMessageIsNotCalledUnpublished() {
         Set<Variant> variants = Set.of(Variant.CLOCKS_APART, Variant.RECOVERIES, Variant.LOSSES, Variant.GROWTH);
 

@@ -121,7 +121,15 @@ public final class ClientEngine {
 
     public SubscriberEngine newSubscriber(MessageHandler handler) {
         var subscriber = new SubscriberEngine(
-                scheduler, trusted, routes, topics, forks, queries::withLastMessages, handler, closers::remove);
+                scheduler,
+                trusted,
+                routes,
+                topics,
+                forks,
+                queries::withLastMessages,
+                queries::keptPlaceOf,
+                handler,
+                closers::remove);
         open(subscriber, subscriber::close);
         return subscriber;
     }

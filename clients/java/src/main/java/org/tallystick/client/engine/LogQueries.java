@@ -20,6 +20,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.LastMessages;
+import org.tallystick.client.engine.verify.LostPosition;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
@@ -103,6 +104,30 @@ public final class LogQueries {
 
     public KafkaOffsetQueries kafkaOffsets() {
         return new KafkaOffsetQueries(this, trusted);
+    }
+
+    /** The place in the kept log after the same messages. It fails with the reason why there is none, or as unavailable. */
+    CompletableFuture<Position> keptPlaceOf(Position position, LostPosition lost) {
+        long offset = position.nextOffset() - 1;
+        if (offset < 0) {
+            return CompletableFuture.completedFuture(lost.atGenesis());
+        }
+        return in(
+                position.topicPartition(),
+                place -> extent(place).thenCompose(extent -> {
+                    LogSpan span = extent.span();
+                    if (offset >= span.end().nextOffset()
+                            || place.partition() != position.batch().partition()) {
+                        throw span.possiblyStale() ? tooFew(place) : lost.diverged();
+                    }
+                    var trimPoint = new AtomicReference<>(span.start());
+                    CompletableFuture<Optional<VerifiedRange>> found =
+                            offset < span.start().nextOffset()
+                                    ? CompletableFuture.completedFuture(Optional.empty())
+                                    : lookUp(place, offset, lost::isJudgedBy, trimPoint::set);
+                    return found.thenApply(
+                            range -> lost.placeIn(range.orElseThrow(() -> lost.behind(trimPoint.get()))));
+                }));
     }
 
     /**

@@ -19,7 +19,6 @@ public final class ClientException extends RuntimeException {
     private final Failure failure;
     private final transient @Nullable Object proof;
     private @Nullable Failure refusal;
-    private boolean possiblyStale;
     private transient @Nullable List<Digest> recordHashes;
     private transient RecordSealer sealer = RecordSealer.NONE;
 
@@ -65,19 +64,27 @@ public final class ClientException extends RuntimeException {
         return error;
     }
 
-    /** What a client can say of a contradicted position while too few members answer to rule out a later recovery. */
-    public static ClientException divergedWithoutAQuorum(Position position) {
+    /** What a fenced publisher can say of a message whose number the application has chosen. */
+    public static ClientException fencedResend(ClientException fenced) {
         var error = new ClientException(
-                Failure.DIVERGED,
-                "The log of " + position.topicPartition()
-                        + ", as far as the members within reach show it, does not hold"
-                        + " the chain hash pinned at offset " + position.nextOffset() + ". Most likely a recovery gave"
-                        + " those messages up, or the position is damaged. But too few members answered to rule out a later"
-                        + " recovery that has brought them back. Nothing after it was read. Keep the position, and try it"
-                        + " again once a quorum answers (see `tally status` and `tally recover list`).",
-                position);
-        error.possiblyStale = true;
+                Failure.OUTCOME_UNKNOWN,
+                "Another process has logged a later session of this publisher ID, so this publisher has stopped. The log may hold the"
+                        + " message already. Send it again under the same ID and number to find out.",
+                (Encodable) fenced.proof);
+        error.refusal = Failure.FENCED;
         return error;
+    }
+
+    /** What a client can say of a contradicted position while too few members answer. */
+    public static ClientException unconfirmed(Position position) {
+        return new ClientException(
+                Failure.UNCONFIRMED,
+                "The position at offset " + position.nextOffset() + " of " + position.topicPartition()
+                        + " is not confirmed. The members within reach show a log that does not hold it, but too few have"
+                        + " answered to tell whether a recovery has kept its messages. Nothing after it has been read. Keep the"
+                        + " position. A running subscriber goes on by itself, or says that it has diverged, once they answer"
+                        + " (see `tally status` and `tally recover list`).",
+                position);
     }
 
     /** @param recordHashes of the slice that holds the number, verified like its proof */
@@ -89,7 +96,7 @@ public final class ClientException extends RuntimeException {
         return error;
     }
 
-    /** True if that is the failure, or is why the members have refused a message whose outcome is unknown. */
+    /** True if that is the failure, or is what has ended a message whose outcome is unknown. */
     public boolean isDueTo(Failure reason) {
         return failure == reason || refusal == reason;
     }
@@ -144,14 +151,14 @@ public final class ClientException extends RuntimeException {
                 : OptionalLong.empty();
     }
 
-    /** For {@link Failure#DIVERGED}, the position that the log does not hold. */
+    /** The position that has {@linkplain Failure#DIVERGED diverged}, is {@linkplain Failure#UNCONFIRMED unconfirmed} or cannot be verified. */
     public Optional<Position> position() {
         return proof instanceof Position position ? Optional.of(position) : Optional.empty();
     }
 
-    /** For {@link Failure#DIVERGED}, true if too few members answered to rule out a later recovery that has brought the position back. */
+    /** True for {@link Failure#UNCONFIRMED}. */
     public boolean possiblyStale() {
-        return possiblyStale;
+        return failure == Failure.UNCONFIRMED;
     }
 
     public Optional<Gap> gap() {

@@ -54,17 +54,25 @@ public enum Failure {
     ID_EXPIRED,
     /** Sequence numbers belong to one ID, and this publisher renews its own. The message was not published. */
     NO_FIXED_ID,
-    /** A later process has taken over this publisher ID. The message is not in the log. Only a recovery that loses that takeover can still log it, once. */
+    /**
+     * Another process has logged a later session of this publisher ID. The message is not in the log. Only a recovery that loses that takeover can still log
+     * it, once. Another process may have logged a message whose number the application has chosen. So that fails with
+     * {@link #OUTCOME_UNKNOWN}, and {@link ClientException#isDueTo} tells why.
+     */
     FENCED,
     /** The credential is not valid in this exchange. */
     NOT_AUTHENTIC,
     /** The only member that the client may use served data that fails verification. None of it was delivered. */
     BAD_DATA,
-    /**
-     * The certified log does not hold the chain hash that a saved position pins. If no quorum has confirmed that, the error is
-     * {@linkplain ClientException#possiblyStale possibly stale}.
-     */
+    /** The certified log does not hold the chain hash that a saved position pins, and a quorum knows of no recovery that has brought it back. */
     DIVERGED,
+    /**
+     * A member's log contradicts a position, and too few members have answered to settle it. A subscriber delivers nothing of that
+     * partition meanwhile. It goes on by itself if the position turns out to be kept, and otherwise stops with another failure.
+     */
+    UNCONFIRMED,
+    /** What could show whether the messages before a position are the log's is gone for good. Reading of that partition has stopped. */
+    UNVERIFIABLE,
     /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
     GAP,
     /** The topic is encrypted, and a key that this takes is missing or not to be trusted. Nothing was published or changed. */

@@ -14,7 +14,10 @@ public interface MessageHandler {
         onError(error);
     }
 
-    /** Unless it is a gap or an unreadable message, reading of a partition or topic has stopped, until the application seeks again. */
+    /**
+     * Unless it is a gap, an unreadable message or an {@linkplain Failure#UNCONFIRMED unconfirmed position}, reading of a partition or
+     * topic has stopped, until the application seeks again.
+     */
     default void onError(ClientException error) {
         System.getLogger(MessageHandler.class.getName()).log(System.Logger.Level.ERROR, error.getMessage());
     }

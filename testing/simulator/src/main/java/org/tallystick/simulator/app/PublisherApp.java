@@ -171,28 +171,30 @@ public final class PublisherApp implements SimulatedApp {
             waiting.remove(publication);
             return;
         }
-        if (failure.failure() == Failure.OUTCOME_UNKNOWN && isBehindAnEarlierRun && !keepsAnOutbox) {
+        boolean isFenced = failure.isDueTo(Failure.FENCED);
+        boolean isUnknown = failure.failure() == Failure.OUTCOME_UNKNOWN && !isFenced;
+        if (isUnknown && isBehindAnEarlierRun && !keepsAnOutbox) {
             // An earlier run with a later date looks like a successor, and what it logged can no longer be compared.
             audit.requireTrimmedSliceOf(Objects.requireNonNull(engine).id(), publication.partition());
             waiting.remove(publication);
             return;
         }
-        if (failure.failure() == Failure.OUTCOME_UNKNOWN
-                && hasMetALoss
-                && audit.mayNotKnowOfALoss(process.startedAtMicros())) {
+        if (isUnknown && hasMetALoss && audit.mayNotKnowOfALoss(process.startedAtMicros())) {
             // It was shown a lost number, and has found that it is ahead of the log.
             restart();
             return;
         }
-        if (failure.failure() == Failure.FENCED && hasMetALoss && keepsAnOutbox && isBehindAnEarlierRun) {
+        if (isFenced && hasMetALoss && keepsAnOutbox && isBehindAnEarlierRun) {
             // A run with a later clock had gone on from a lost number, and its next slice has now found its place.
             restart();
             return;
         }
-        if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
+        if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && !isFenced)) {
             process.onUnexpected(failure);
         }
-        audit.onDisowned(publication.text);
+        if (failure.failure() != Failure.OUTCOME_UNKNOWN) {
+            audit.onDisowned(publication.text);
+        }
         waiting.remove(publication);
     }
 

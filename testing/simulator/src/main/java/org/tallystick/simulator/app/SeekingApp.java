@@ -3,7 +3,6 @@ package org.tallystick.simulator.app;
 import java.util.List;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -71,8 +70,8 @@ public final class SeekingApp implements MessageHandler {
     @Override
     public void onError(ClientException error) {
         context.world().after(0, () -> {
-            if (error.failure() == Failure.DIVERGED) {
-                audit.onDiverged(partition, error.position().orElseThrow());
+            if (error.position().isPresent()) {
+                audit.onPositionInDoubt(partition, error);
             } else {
                 process.onUnexpected(error);
             }

@@ -120,16 +120,16 @@ public final class SubscriberApp implements SimulatedApp {
         });
     }
 
-    /** After a divergence it reads that partition again from the start. */
+    /** Once a lost position has stopped a partition, it reads that again from the start. */
     private void onFailure(AppProcess run, ClientException error) {
-        if (error.failure() != Failure.DIVERGED) {
+        if (error.position().isEmpty()) {
             run.onUnexpected(error);
             return;
         }
         Position position = error.position().orElseThrow();
         int index = position.topicPartition().partition();
-        audit.onDiverged(topic().partitionId(index), position);
-        if (run.equals(process)) {
+        audit.onPositionInDoubt(topic().partitionId(index), error);
+        if (error.failure() != Failure.UNCONFIRMED && run.equals(process)) {
             positions.remove(index);
             restart();
         }

@@ -14,7 +14,9 @@ import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
@@ -288,12 +290,15 @@ public final class AppAudit {
         return new Leaf(head.partition(), 0, head.height(), head.hash());
     }
 
-    /** Only a subscriber that has read up to a batch which was given up may be told that it has diverged. */
-    public void onDiverged(int partition, Position position) {
+    /** Only a subscriber that has read up to a batch which was given up may have its position put in doubt. */
+    public void onPositionInDoubt(int partition, ClientException error) {
+        Position position = error.position().orElseThrow();
         Invariant.P6_NO_FALSE_FAILURE.require(
                 messageRecord.wasEverLost(position.batch().hash()),
-                () -> "a subscriber of partition " + partition + " is said to have diverged at " + position);
-        world.coverage().count(Milestone.SUBSCRIBER_DIVERGED);
+                () -> "a subscriber of partition " + partition + " is told " + error.failure() + " at " + position);
+        if (error.failure() == Failure.DIVERGED) {
+            world.coverage().count(Milestone.SUBSCRIBER_DIVERGED);
+        }
     }
 
     /** True if a checkpoint has trimmed that offset, on any branch. */

@@ -82,12 +82,17 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     public void fail(PendingMessage message, ClientException error) {
         release(message);
         boolean isLostRace = error.failure() == Failure.FENCED || error.failure() == Failure.SEQUENCE_CONFLICT;
-        tell(
-                message,
-                isLostRace && message.mayOutliveARecovery()
-                        ? ClientException.outcomeUnknown(
-                                "Another message has its place, but it was signed for a recovery that only a faulty member has named")
-                        : error);
+        if (isLostRace && message.mayOutliveARecovery()) {
+            tell(
+                    message,
+                    ClientException.outcomeUnknown(
+                            "Another message has its place, but it was signed for a recovery that only a faulty member has named"));
+        } else if (error.failure() == Failure.FENCED && message.isPinned()) {
+            // A fencing shows that this process cannot log it, and not that no other has.
+            tell(message, ClientException.fencedResend(error));
+        } else {
+            tell(message, error);
+        }
     }
 
     void failAll(Queue<PendingMessage> queue, ClientException error) {

@@ -53,11 +53,6 @@ final class Assignment {
     /** The error with which it ends unless a later recovery has kept its position, while the members are asked about that. */
     RecoveryCheck.@Nullable Divergence divergence;
 
-    /** When that wait runs out or, while the partition is paused, how much of it is left. */
-    long waitEndsAtMicros;
-
-    long waitLeftMicros;
-
     /** Whether a pause has dropped anything, so that the cursor is ahead of the application. */
     boolean hasDropped;
 

@@ -427,10 +427,10 @@ final class Fetcher implements RouteUser {
             subscriber.stop(
                     assignment,
                     new ClientException(
-                            Failure.BAD_DATA,
+                            Failure.UNVERIFIABLE,
                             "What " + assignment.cursor.name + " delivered as possibly stale, gaps included,"
-                                    + " rested on keys that have since turned out to be retired, and cannot be checked across a gap. It may be forged."
-                                    + " Start again from a position before it."));
+                                    + " rested on keys that have since turned out to be retired, and cannot be checked across a gap. Nothing shows"
+                                    + " whether it was true or forged. Start again from a position before it."));
         } else if (assignment.unconfirmed.needReadingAgain(epoch)) {
             subscriber.reopen(assignment);
         } else {

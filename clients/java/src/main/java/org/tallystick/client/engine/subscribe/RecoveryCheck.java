@@ -14,10 +14,13 @@ import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.LostPosition;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
 
 /**
  * Asks all members of a group about its last recovery before a partition is read, because a lost batch keeps its certificate.
@@ -25,7 +28,32 @@ import org.tallystick.client.model.ClientException;
  * whenever a member that the subscriber is connected to names a later recovery. It also asks before a partition stops as diverged.
  */
 final class RecoveryCheck {
-    record Divergence(ClientException error, Scheduler.Alarm askAgain, Scheduler.Alarm giveUp) {}
+    /** A contradiction that the members have yet to confirm or to clear up. */
+    final class Divergence {
+        private final ClientException error;
+        private final Position position;
+        private final Scheduler.Alarm askAgain;
+        private final Scheduler.Alarm report;
+
+        /** When the application is told that the position is unconfirmed or, while the partition is paused, how long that is off. */
+        private long reportAtMicros;
+
+        private long reportInMicros = CONFIRMATION_MICROS;
+        private boolean isReported;
+        private boolean looksForItsMessages;
+
+        private Divergence(Assignment assignment, ClientException error) {
+            this.error = error;
+            position = error.position().orElseThrow();
+            askAgain = scheduler.alarm(() -> start(assignment));
+            report = scheduler.alarm(() -> {
+                isReported = true;
+                if (assignment.isActive() && !assignment.isStopped) {
+                    subscriber.tell(assignment, ClientException.unconfirmed(position));
+                }
+            });
+        }
+    }
 
     final KnownRecovery known;
 
@@ -75,33 +103,26 @@ final class RecoveryCheck {
     /**
      * P6: a position that one recovery has lost, a later one may have brought back, and no proof rules that out. So the partition
      * delivers nothing until a quorum has named the last recovery. One honest member must be enough to end the silence (P5), so after
-     * a bounded time it stops anyway, with an error that claims no more than is known.
+     * a bounded time the application is told that the position is unconfirmed. The wait goes on.
      */
     void confirm(Assignment assignment, ClientException diverged) {
-        var divergence = new Divergence(diverged, scheduler.alarm(() -> start(assignment)), scheduler.alarm(() -> {
-            endWait(assignment);
-            if (assignment.isActive() && !assignment.isStopped) {
-                subscriber.stop(
-                        assignment,
-                        ClientException.divergedWithoutAQuorum(
-                                diverged.position().orElseThrow()));
-            }
-        }));
+        var divergence = new Divergence(assignment, diverged);
         assignment.divergence = divergence;
-        assignment.waitLeftMicros = CONFIRMATION_MICROS;
         fetcher.remove(assignment);
         resumeWait(assignment, divergence);
     }
 
     /** P5: the wait only stands still in a pause. If it began again, an application that pauses often would never be told. */
-    void pauseWait(Assignment assignment, Divergence divergence) {
-        divergence.giveUp.cancel();
-        assignment.waitLeftMicros = assignment.waitEndsAtMicros - scheduler.now();
+    void pauseWait(Divergence divergence) {
+        divergence.report.cancel();
+        divergence.reportInMicros = divergence.reportAtMicros - scheduler.now();
     }
 
     void resumeWait(Assignment assignment, Divergence divergence) {
-        assignment.waitEndsAtMicros = scheduler.now() + assignment.waitLeftMicros;
-        divergence.giveUp.setIn(assignment.waitLeftMicros);
+        divergence.reportAtMicros = scheduler.now() + divergence.reportInMicros;
+        if (!divergence.isReported) {
+            divergence.report.setIn(divergence.reportInMicros);
+        }
         start(assignment);
     }
 
@@ -109,7 +130,7 @@ final class RecoveryCheck {
         Divergence divergence = assignment.divergence;
         if (divergence != null) {
             divergence.askAgain.cancel();
-            divergence.giveUp.cancel();
+            divergence.report.cancel();
             assignment.divergence = null;
         }
     }
@@ -151,11 +172,45 @@ final class RecoveryCheck {
             assignment.isStartChecked = false;
             read(assignment);
         } else if (assignment.cursor.isDivergenceConfirmed()) {
-            endWait(assignment);
-            subscriber.stop(assignment, divergence.error);
+            stopUnlessItsMessagesAreKept(assignment, divergence);
         } else {
-            divergence.askAgain.setIn(scheduler.jittered(RETRY_MICROS / 2));
+            askAgainLater(divergence);
         }
+    }
+
+    private void askAgainLater(Divergence divergence) {
+        divergence.askAgain.setIn(scheduler.jittered(divergence.isReported ? SLOW_RETRY_MICROS : RETRY_MICROS / 2));
+    }
+
+    private void stopUnlessItsMessagesAreKept(Assignment assignment, Divergence divergence) {
+        LostPosition lost = LostPosition.of(trusted, divergence.position);
+        if (lost == null) {
+            stop(assignment, divergence.error);
+        } else if (!divergence.looksForItsMessages) {
+            divergence.looksForItsMessages = true;
+            subscriber.keptPlaceOf.apply(divergence.position, lost).whenComplete((place, error) -> {
+                divergence.looksForItsMessages = false;
+                if (!divergence.equals(assignment.divergence) || !assignment.isActive() || assignment.isStopped) {
+                    return;
+                }
+                if (error == null && assignment.cursor.goBackTo(place)) {
+                    endWait(assignment);
+                    assignment.isStartChecked = false;
+                    read(assignment);
+                } else if (error == null) {
+                    stop(assignment, divergence.error);
+                } else if (error.getCause() instanceof ClientException why && why.failure() != Failure.UNAVAILABLE) {
+                    stop(assignment, why.failure() == Failure.UNVERIFIABLE ? why : divergence.error);
+                } else {
+                    askAgainLater(divergence);
+                }
+            });
+        }
+    }
+
+    private void stop(Assignment assignment, ClientException error) {
+        endWait(assignment);
+        subscriber.stop(assignment, error);
     }
 
     /** A liar may go on serving a partition that no other member knows. */

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.LostPosition;
 import org.tallystick.client.engine.verify.MessageIterator;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
@@ -69,6 +71,7 @@ public final class SubscriberEngine {
     private final TopicDirectory topics;
     private final ForkReporter forks;
     private final Function<Position, CompletableFuture<Position>> withLastMessages;
+    final BiFunction<Position, LostPosition, CompletableFuture<Position>> keptPlaceOf;
     private final MessageHandler handler;
     private final List<Fetcher> fetchers = new ArrayList<>(1);
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
@@ -108,6 +111,7 @@ public final class SubscriberEngine {
             TopicDirectory topics,
             ForkReporter forks,
             Function<Position, CompletableFuture<Position>> withLastMessages,
+            BiFunction<Position, LostPosition, CompletableFuture<Position>> keptPlaceOf,
             MessageHandler handler,
             Consumer<SubscriberEngine> onClosed) {
         this.scheduler = scheduler;
@@ -116,6 +120,7 @@ public final class SubscriberEngine {
         this.topics = topics;
         this.forks = forks;
         this.withLastMessages = withLastMessages;
+        this.keptPlaceOf = keptPlaceOf;
         this.handler = handler;
         this.drain = scheduler.deferred(this::drain);
         this.onClosed = onClosed;
@@ -541,7 +546,7 @@ public final class SubscriberEngine {
         Assignment assignment = assignments.get(partition);
         if (assignment != null) {
             if (assignment.divergence != null && !assignment.isPaused) {
-                assignment.fetcher.recoveryCheck.pauseWait(assignment, assignment.divergence);
+                assignment.fetcher.recoveryCheck.pauseWait(assignment.divergence);
             }
             assignment.isPaused = true;
             assignment.fetcher.remove(assignment);
@@ -643,6 +648,10 @@ public final class SubscriberEngine {
         }
         assignment.isStopped = true;
         assignment.fetcher.remove(assignment);
+        tell(assignment, error);
+    }
+
+    void tell(Assignment assignment, ClientException error) {
         backlog.add(new Item(assignment, null, null, error, scheduler.now()));
         drain.request();
     }

@@ -34,7 +34,8 @@ import org.tallystick.ledger.wire.ToNode;
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
  * onFetched                pinned -> pinned further on
- * dropLostCheckpoints      pinned, or located at a position -> the same further back, or located, at the same offset
+ * dropLostCheckpoints,     pinned, or located at a position -> the same further back, or located, at the same offset
+ *   goBackTo
  * </pre>
  */
 public final class Cursor {
@@ -326,6 +327,15 @@ public final class Cursor {
         return true;
     }
 
+    /** The same, once the kept log has shown where the messages end that it has read or was started after. */
+    public boolean goBackTo(Position lastMessages) {
+        if (mayStartFromAForgery && head == null) {
+            return false;
+        }
+        fallBackTo(lastMessages);
+        return dropLostCheckpoints();
+    }
+
     /** True if the last recovery has kept a longer log from before this position's. Only that log shows what it has at this height. */
     private boolean isPassedOver(Position reached, long batchHeight) {
         KeptHead kept = known.keptOf(partition);
@@ -595,7 +605,8 @@ public final class Cursor {
                 Failure.DIVERGED,
                 "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
                         + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
-                        + " lied than the exchange tolerates, or a recovery gave those messages up (see `tally recover list`)."
+                        + " lied than the exchange tolerates, or a recovery gave those messages up, or the checkpoint"
+                        + " after them (see `tally recover list`)."
                         + " Nothing after it was read. Keep the position as evidence.",
                 position);
     }

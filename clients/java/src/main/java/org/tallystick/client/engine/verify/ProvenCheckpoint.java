@@ -178,7 +178,7 @@ public final class ProvenCheckpoint implements Inquiry {
             result.completeExceptionally(
                     answers >= trusted.members.quorum()
                             ? Cursor.diverged(position)
-                            : ClientException.divergedWithoutAQuorum(position));
+                            : ClientException.unconfirmed(position));
         } else if (newest != null && newest.checkpoint().start().height() >= height) {
             result.completeExceptionally(new ClientException(
                     Failure.POSITION_EXPIRED,

@@ -59,6 +59,16 @@ final class PublishErrors {
                 proof);
     }
 
+    /** For a process that has had no turn in the partition. Only clocks say that the other started later, and not that it still runs. */
+    static ClientException outranked(Encodable proof) {
+        return new ClientException(
+                Failure.FENCED,
+                "Another process has used this publisher ID, and the members' clocks date its start after this publisher's."
+                        + " So the message was not published and this publisher has stopped. If no other process runs with this"
+                        + " instance number, those clocks were wrong: make a new publisher.",
+                proof);
+    }
+
     static ClientException gap(long sequence, long expected) {
         return new ClientException(
                 Failure.SEQUENCE_GAP,

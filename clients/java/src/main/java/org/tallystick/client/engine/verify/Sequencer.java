@@ -888,7 +888,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** @param rivalFromSequence from this number on, the log is known to belong to the rival's session or a later one */
     private void fence(long rivalSession, long rivalFromSequence, Encodable proof) {
-        ClientException fenced = PublishErrors.fenced(proof);
+        ClientException fenced = ownsNumbers || hasOwnedNumbers || ids.isSessionFixed()
+                ? PublishErrors.fenced(proof)
+                : PublishErrors.outranked(proof);
         // Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
         abandonPipeline(slice -> rivalSession > session && slice.header.firstSequence() >= rivalFromSequence
                 ? fenced

@@ -7,6 +7,7 @@ import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
@@ -140,6 +142,23 @@ class RestartTest {
         assertThat(sent).isCompleted();
     }
 
+    /** Every clock is right here. A restart that is cut off in the same way, after clocks have stepped back, sees just the same. */
+    @Test
+    void aProcessThatWasCutOffSinceItsStartDoesNotFenceItsSuccessor() {
+        first.engine.disconnect();
+        exchange.runFor(20_000);
+        PublisherEngine after = second.publisher();
+        exchange.await(after.send(text("a")));
+        exchange.runFor(10_000);
+        first.engine.reconnect();
+
+        ClientException error = exchange.failureOf(before.send(text("zombie")));
+
+        assertThat(error.failure()).isEqualTo(Failure.FENCED);
+        assertThat(error).hasMessageContaining("If no other process runs");
+        assertThat(exchange.await(after.send(text("b"))).sequence()).isEqualTo(1);
+    }
+
     private PublisherEngine restartAfterAllClocksStepBack() {
         exchange.await(before.send(text("a").withPartition(0)));
         exchange.await(before.send(text("b").withPartition(1)));
@@ -161,6 +180,19 @@ class RestartTest {
                         .failure())
                 .isEqualTo(Failure.FENCED);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @Test
+    void aFencedProcessDoesNotDenyAResendThatTheLogHolds() {
+        exchange.await(before.send(text("a")));
+        exchange.await(second.publisher().send(text("b")));
+        exchange.failureOf(before.send(text("zombie")));
+
+        ClientException error = exchange.failureOf(before.send(text("a").withSequence(0)));
+
+        assertThat(error.failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(error.isDueTo(Failure.FENCED)).isTrue();
+        assertThat(error.evidence()).isPresent();
     }
 
     @Test
@@ -466,6 +498,27 @@ class RestartTest {
         assertThat(last.content().value()).asString().isEqualTo("b");
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "a", "b", "b");
         assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+    }
+
+    /** A row is a dearer question, so a slow member must not bring it on the others. */
+    @Test
+    void onlyTheMembersThatHaveNotShownTheLastSliceAreAskedForTheRow() {
+        exchange.await(before.send(text("a")));
+        var askedForTheRow = new TreeSet<Integer>();
+        for (ScriptedNode node : exchange.nodes) {
+            int member = exchange.nodes.indexOf(node);
+            node.hears = request -> {
+                if (request instanceof ToNode.FinalSequenceQuery) {
+                    askedForTheRow.add(member);
+                }
+                return request instanceof ToNode.SequenceQuery && member > 3 ? null : request;
+            };
+        }
+
+        second.publisher().nextSequence(FIRST);
+        exchange.runFor(5_000);
+
+        assertThat(askedForTheRow).containsExactly(4, 5, 6);
     }
 
     @Test

@@ -16,7 +16,6 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -59,10 +58,9 @@ class KeptPositionAndALostBranchTest {
 
     /**
      * The first recovery loses the position's batch, and the second brings it back. No quorum answers for as long as
-     * {@link #oneHonestMemberIsEnoughToShowThatAPositionIsLost} lets a subscriber wait.
+     * {@link #oneHonestMemberIsEnoughToPutALostPositionInDoubt} lets a subscriber wait.
      */
     @Test
-    @KnownBug("NEW-CORE-61")
     void norByARecoveryThatALaterOneHasUndone() {
         exchange.write(FIRST_ID, "kept");
         exchange.write(FIRST_ID, "found again");
@@ -80,13 +78,13 @@ class KeptPositionAndALostBranchTest {
                         ? new ToClient.Deliver(undone)
                         : message);
 
-        assertThat(app.errors).isEmpty();
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNCONFIRMED);
         assertThat(app.texts()).containsExactly("next");
     }
 
     /** What that subscriber sees at first, but here the recovery stands, and the others stay away. */
     @Test
-    void oneHonestMemberIsEnoughToShowThatAPositionIsLost() {
+    void oneHonestMemberIsEnoughToPutALostPositionInDoubt() {
         exchange.write(FIRST_ID, "kept");
         exchange.write(FIRST_ID, "lost");
         Position saved = positionAt(2);
@@ -98,10 +96,15 @@ class KeptPositionAndALostBranchTest {
         app.subscriber().seek(FIRST, saved);
         exchange.runFor(10_000);
 
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNCONFIRMED);
+
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(20_000);
+
         assertThat(app.errors)
-                .singleElement()
                 .extracting(ClientException::failure)
-                .isEqualTo(Failure.DIVERGED);
+                .containsExactly(Failure.UNCONFIRMED, Failure.DIVERGED);
+        assertThat(app.messages).isEmpty();
     }
 
     /** One large batch has it read the backlog in stripes. */

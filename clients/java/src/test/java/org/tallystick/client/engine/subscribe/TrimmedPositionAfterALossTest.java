@@ -130,7 +130,11 @@ class TrimmedPositionAfterALossTest {
 
         resumeAfterTrimming(saved);
         exchange.runFor(60_000);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNCONFIRMED);
+        assertThat(app.errors.remove(0).position()).contains(saved);
 
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(20_000);
         assertDivergedAt(saved);
     }
 

@@ -269,7 +269,7 @@ class UndoneRecoveryTest {
 
     private void assertDiverged(List<ClientException> errors, boolean lacksAQuorum) {
         assertThat(errors).singleElement().satisfies(error -> {
-            assertThat(error.failure()).isEqualTo(Failure.DIVERGED);
+            assertThat(error.failure()).isEqualTo(lacksAQuorum ? Failure.UNCONFIRMED : Failure.DIVERGED);
             assertThat(error.position()).contains(saved);
             assertThat(error.possiblyStale()).isEqualTo(lacksAQuorum);
         });

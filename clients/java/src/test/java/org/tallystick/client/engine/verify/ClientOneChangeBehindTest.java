@@ -34,7 +34,6 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.MemberSecret;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -261,7 +260,7 @@ class ClientOneChangeBehindTest {
         exchange.trimEverything(FIRST_ID);
 
         exchange.runUntil(() -> !app.errors.isEmpty());
-        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNVERIFIABLE);
     }
 
     @Test
@@ -303,8 +302,7 @@ class ClientOneChangeBehindTest {
 
     /** The client sees just what it sees in {@link #aTrueTrimPointDoesNotBearOutAForgeryBeforeIt}. */
     @Test
-    @KnownBug("CLIENT-601")
-    void aTrueMessageThatWasTakenWithoutAQuorumOutlastsATrimAndAChangeOfKeys() {
+    void aTrueMessageThatCanNoLongerBeCheckedIsNotCalledBad() {
         startReadingWithAQuorum();
         exchange.write(FIRST_ID, "true too");
         exchange.runUntil(() -> app.messages.size() == 2);
@@ -313,7 +311,7 @@ class ClientOneChangeBehindTest {
         exchange.trimEverything(FIRST_ID);
         exchange.runFor(60_000);
 
-        assertThat(app.errors).isEmpty();
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNVERIFIABLE);
     }
 
     /** KC-11. The thieves hold a quorum of the only keys that it knows, and keep it from every honest member. */
@@ -357,7 +355,7 @@ class ClientOneChangeBehindTest {
         exchange.write(SECOND_ID, "later");
         exchange.runUntil(() -> app.messages.size() == 2);
 
-        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNVERIFIABLE);
         assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, false);
     }
 
