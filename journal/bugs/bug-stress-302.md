@@ -12,6 +12,8 @@
 - Only the members that have not answered are asked for the row.
 - A node keeps the rows that it has last shown, for eight checkpoints in each shard. Every `resume` asks the same question, so this is for many readers that restart together, which no bound in one client can help.
 
+With all three, two calls on seven real members passed in 26 and 24 s, and cost each node 7.8 and 7.0 CPU seconds. The parts were not measured apart.
+
 **What lost.** To ask for the row only if a member has said that it cannot read its history would remove the dearer question altogether. But a store that hangs leaves its member silent for up to two minutes, just like a busy one. STORE-201 would have come back for that case.
 
 **Tests.** `RestartTest#onlyTheMembersThatHaveNotShownTheLastSliceAreAskedForTheRow` and `ClosedTopicsCheckpointsTest#theRowsOfACheckpointAreWorkedOutOnceAndThoseOfTheNextAnew`. The bound has no test in the check, since it shows only with thousands of groups on real nodes.

@@ -2,6 +2,7 @@ package org.tallystick.client.engine;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -125,8 +126,8 @@ public final class LogQueries {
                             offset < span.start().nextOffset()
                                     ? CompletableFuture.completedFuture(Optional.empty())
                                     : lookUp(place, offset, lost::isJudgedBy, trimPoint::set);
-                    return found.thenApply(
-                            range -> lost.placeIn(range.orElseThrow(() -> lost.behind(trimPoint.get()))));
+                    return found.thenApply(range -> lost.placeIn(
+                            range.orElseThrow(() -> lost.behind(Objects.requireNonNull(trimPoint.get())))));
                 }));
     }
 
