@@ -5,7 +5,7 @@ The gateway guessed by host, client ID and time, which left [GW-805](bugs/bug-gw
 
 ## The choice
 
-1. **`FindCoordinator` names a group, and clients send it on a connection on which they read.** Before a member is told of no offset, it is answered `NOT_COORDINATOR` until as many connections have asked the holder as members have been refused (`Introductions`). A standby hangs up at a connection's third such question in a row.
+1. **`FindCoordinator` names a group, and clients send it on a connection on which they read.** Before a member is told of no offset, it is answered `NOT_COORDINATOR` until as many connections have asked the holder as members have been refused (`NamingRound`). A standby hangs up at a connection's third such question in a row.
 2. **An end is stored when that connection looks it up, and given only once a present member has fetched from an end.** The proof is a note with the hash of that member's ID, so it holds at the next gateway for as long as the member does.
 3. **Without that proof the member is told of no offset.** If it begins lower, the stored end is dropped. If it begins at a later end, its fetches and commits are refused, its generation ends, and it is given the stored one (`Beginnings`).
 

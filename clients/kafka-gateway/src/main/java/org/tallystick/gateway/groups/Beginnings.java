@@ -10,7 +10,7 @@ import org.tallystick.client.model.TopicPartition;
 
 /**
  * Follows each partition in which a member has been told of no offset, until it has begun there. Only connections that have {@link
- * Introductions named the group} count. It has no thread or clock. Thread-safe.
+ * NamingRound named the group} count. It has no thread or clock. Thread-safe.
  *
  * <p>To look up the end shows nothing, as a consumer that begins at the start may do that too. A fetch from an offset that has been looked up does.
  */

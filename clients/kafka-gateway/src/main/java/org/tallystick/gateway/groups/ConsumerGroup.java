@@ -57,7 +57,7 @@ final class ConsumerGroup {
     /** Those of its last assignment. */
     private Set<String> topicsInUse = Set.of();
 
-    final Introductions introductions = new Introductions();
+    final NamingRound naming = new NamingRound();
 
     /** For the IDs of new members. See {@link RunOrigins}. */
     long origin;
@@ -109,10 +109,10 @@ final class ConsumerGroup {
                         .anyMatch(consumer -> Set.copyOf(consumer.assigned()).containsAll(partitions));
     }
 
-    /** See {@link Introductions}. A question about the partitions of several members is none of theirs. */
+    /** See {@link NamingRound}. A question about the partitions of several members is none of theirs. */
     boolean mustAskAgain(Collection<GroupConsumer> owners) {
         return Set.copyOf(owners).size() == 1
-                && introductions.mustAskAgain(owners.iterator().next().id);
+                && naming.mustAskAgain(owners.iterator().next().id);
     }
 
     /** Also of the consumers that are awaited. */
@@ -244,7 +244,7 @@ final class ConsumerGroup {
         consumer.assignment = earlier.assignment;
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
-        introductions.onGone(earlier.id);
+        naming.onGone(earlier.id);
         earlier.release();
         onGone(earlier);
         consumer.hasRun = true;
@@ -319,7 +319,7 @@ final class ConsumerGroup {
 
     private void remove(GroupConsumer consumer, Errors why, long nowMillis) {
         consumers.remove(consumer.id);
-        introductions.onGone(consumer.id);
+        naming.onGone(consumer.id);
         consumer.release();
         consumer.turnAway(why, nowMillis);
         rebalance(nowMillis);

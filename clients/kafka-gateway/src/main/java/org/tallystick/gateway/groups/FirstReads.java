@@ -151,7 +151,7 @@ public final class FirstReads {
     }
 
     public void onNamed(ReadingConnection connection) {
-        thread.execute(() -> groups.apply(connection.group()).introductions.onNamed(connection.number()));
+        thread.execute(() -> groups.apply(connection.group()).naming.onNamed(connection.number()));
     }
 
     void onAssigned(String group, int generation) {

@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * <p>It has no thread or clock.
  */
-final class Introductions {
+final class NamingRound {
     /** A client that still has not asked here then begins where its own setting says, at each rebalance, as on Kafka. */
     static final int MAX_REFUSALS = 24;
 
