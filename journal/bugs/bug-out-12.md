@@ -20,4 +20,7 @@
 
 **Cost and limits.** A table of heights for each peer, with one entry for each partition, and one pass over it each second while batches are logged. It takes about 4 s to notice. A link that drops only large packets shows only once a large batch has been sent.
 
+**A bug of the fix.** The tables were first Agrona's, which probe linearly and have a public hash. A model that had not written them sent one heartbeat with 100,000 partitions whose hashes collide, and it held the replica's thread for 11.9 s.
+One liar could so have halted its group (P8). They are now the JDK's, which turn a long chain into a tree, and the same heartbeat takes 28 ms, beside 26 ms for an ordinary one of that size.
+
 **Tests.** `TurnoutTest`, `PeerOpinionsTest#aMemberIsLateIfMoreThanFWaitForItsVotes` and the alert's own.

@@ -2,14 +2,20 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.agrona.collections.Hashing;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.governance.Catalog;
 
 /** OUT-12: a member whose heartbeats arrive is not yet one to spare. */
 class TurnoutTest {
@@ -69,6 +75,30 @@ class TurnoutTest {
                 assertOneIsToSpare();
             }
         }
+    }
+
+    /** In a table that probes linearly, each of these would be compared with all before it (P8). */
+    @Test
+    void aLiarCannotHoldUpAReplicaByNamingPartitionsWhoseHashesCollide() {
+        long ordinaryNanos = cpuNanosToHearOf(IntStream.iterate(100, partition -> partition + 1));
+        long collidingNanos = cpuNanosToHearOf(IntStream.iterate(100, partition -> partition + 1)
+                .filter(partition -> Hashing.evenHash((long) partition, (1 << 19) - 1) < 1 << 12));
+
+        assertThat(collidingNanos).isLessThan(20 * ordinaryNanos);
+    }
+
+    private static long cpuNanosToHearOf(IntStream partitions) {
+        List<Height> heights = partitions
+                .limit(Catalog.MAX_HOSTED_PER_GROUP)
+                .mapToObj(partition -> new Height(partition, 1))
+                .toList();
+        var fresh = new MemoryGroup(4);
+        var opinion = new Heartbeat.Opinion(0, false, 0, 0, 0);
+        fresh.hosts.get(SICK).deliver(0, new Heartbeat(1, 1, true, false, null, opinion, heights));
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadCpuTime();
+        fresh.runFor(SECOND / 100);
+        return threads.getCurrentThreadCpuTime() - before;
     }
 
     private void assertOneIsToSpare() {

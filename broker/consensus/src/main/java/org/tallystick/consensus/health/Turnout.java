@@ -1,8 +1,9 @@
 package org.tallystick.consensus.health;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -23,8 +24,11 @@ public final class Turnout {
     private static final int LOOKS = 3;
 
     private static final class OfMember {
-        /** What it has announced, by partition. It may be ahead, even in partitions that are not known here yet. */
-        final Long2LongHashMap heights = new Long2LongHashMap(0);
+        /**
+         * What it has announced, by partition. It may be ahead, even in partitions that are not known here yet. So a liar chooses the keys,
+         * and could make a table that probes linearly take seconds over one heartbeat (P8).
+         */
+        Map<Integer, Long> heights = new HashMap<>();
 
         /** This replica's heights at an earlier look, of which the peer has reached the first so many. */
         List<Height> target = List.of();
@@ -68,11 +72,12 @@ public final class Turnout {
     }
 
     private void onHeartbeat(int member, Heartbeat heartbeat) {
-        Long2LongHashMap heights = records.get(member).heights;
+        OfMember record = records.get(member);
         if (heartbeat.survey() != null) {
-            // A survey lists all that it has.
-            heights.clear();
+            // A survey lists all that it has. To clear the old table would cost its largest size each time.
+            record.heights = new HashMap<>();
         }
+        Map<Integer, Long> heights = record.heights;
         for (Height height : heartbeat.heights()) {
             if (height.height() > 0
                     && (heights.size() <= Catalog.MAX_HOSTED_PER_GROUP || heights.containsKey(height.partition()))) {
@@ -132,7 +137,7 @@ public final class Turnout {
     private boolean hasReachedItsTarget(OfMember peer) {
         for (; peer.reached < peer.target.size(); peer.reached++) {
             Height own = peer.target.get(peer.reached);
-            if (peer.heights.get(own.partition()) < own.height() && !catalog.isLost(own.partition())) {
+            if (peer.heights.getOrDefault(own.partition(), 0L) < own.height() && !catalog.isLost(own.partition())) {
                 return false;
             }
         }
