@@ -3,6 +3,7 @@ package org.tallystick.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.tallystick.config.ConfigException;
@@ -18,12 +19,23 @@ record MarkPlace(Function<Path, String> fileSystemOf) {
 
     private static final Set<String> PASSING = Set.of("tmpfs", "ramfs", "overlay", "fuse.fuse-overlayfs", "aufs");
 
-    /** The folder that holds the data folder. If a volume is mounted right at that, and all around it passes, it is the configuration's. */
+    /**
+     * The folder that holds the data folder. If a volume is mounted right at that, and all around it passes, it is the configuration's.
+     * But no mark is left behind, since its node would then count as restored. That node is refused until its mark has been moved.
+     */
     Path byDefault(Path data, Path configFolder) {
         Path beside = data.resolve("..").normalize();
-        return isOutlasted(beside, data) && !isOutlasted(configFolder, data) && !configFolder.startsWith(data)
+        return isOutlasted(beside, data)
+                        && !isOutlasted(configFolder, data)
+                        && !configFolder.startsWith(data)
+                        && marksIn(configFolder).containsAll(marksIn(beside))
                 ? configFolder
                 : beside;
+    }
+
+    private static List<String> marksIn(Path folder) {
+        String[] names = folder.toFile().list((_, name) -> name.endsWith(RollbackMark.SUFFIX));
+        return names == null ? List.of() : List.of(names);
     }
 
     /** @throws ConfigException if the data would outlast a mark in that folder */

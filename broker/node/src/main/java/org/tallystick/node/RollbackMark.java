@@ -37,6 +37,8 @@ public final class RollbackMark {
     /** A snapshot of a running node goes unnoticed only if the node ran for less than this afterwards. */
     static final Duration PERIOD = Duration.ofSeconds(2);
 
+    static final String SUFFIX = ".count";
+
     /** The second number is not used. */
     private static final Pattern LINE = Pattern.compile("tallystick-count-1 ([0-9]{18}) [0-9]{18}\n");
 
@@ -65,7 +67,7 @@ public final class RollbackMark {
     }
 
     public static Path fileOf(NodeConfig config) {
-        return config.markFolder().resolve(config.seatName() + ".count");
+        return config.markFolder().resolve(config.seatName() + SUFFIX);
     }
 
     /** @throws ConfigException if the node could not keep its mark in that file */

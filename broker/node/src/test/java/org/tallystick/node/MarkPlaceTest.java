@@ -31,6 +31,22 @@ class MarkPlaceTest {
                 .hasMessageContainingAll("/var/lib", container, "\"markFolder\"");
     }
 
+    /** The previous release kept it there. Without it the node would take its folder for a restored one, and a group of such would halt. */
+    @Test
+    void aMarkThatLiesInAnOverlayIsNotLeftBehindButRefusedUntilItHasBeenMoved(@TempDir Path folder) throws IOException {
+        Path above = Files.createDirectory(folder.resolve("above"));
+        Path data = above.resolve("data");
+        Path configuration = Files.createDirectory(folder.resolve("configuration"));
+        var place = new MarkPlace(path -> path.equals(above) ? "overlay" : "ext4");
+        Path mark = Files.createFile(above.resolve("seat.count"));
+
+        assertThatThrownBy(() -> place.requireLasting(place.byDefault(data, configuration), data))
+                .hasMessageContaining("move any *.count file");
+
+        Files.copy(mark, configuration.resolve("seat.count"));
+        assertThat(place.byDefault(data, configuration)).isEqualTo(configuration);
+    }
+
     @Test
     void elsewhereItStaysBesideTheDataEvenIfThatPassesToo() {
         for (MarkPlace place : new MarkPlace[] {
