@@ -821,7 +821,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-1504](bug-lib-1504.md) | LIB-1504: a gateway's restart lets waiting consumers in beside a native reader (open) |
 | [bug-lib-1506](bug-lib-1506.md) | LIB-1506: a lone reader that resumed again let a waiting member in |
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that was revoked around a recovery never learned it |
-| [bug-conn-1601](bug-conn-1601.md) | CONN-1601: a Streams join of encrypted topics misses most matches (open) |
+| [bug-conn-1601](bug-conn-1601.md) | CONN-1601: a Streams join of encrypted topics misses most matches |
 | [bug-core-1601](bug-core-1601.md) | CORE-1601: a client of only one member got old answers without a mark while that was cut off |
 | [bug-client-1801](bug-client-1801.md) | CLIENT-1801: a node's gauge and console called a proposal open that could no longer pass |
 | [bug-ops-1660](bug-ops-1660.md) | OPS-1660: `tally group add` said that a group takes new topics while its nodes were down |

@@ -1,4 +1,4 @@
-# CONN-1601: a Streams join of encrypted topics misses most matches (open)
+# CONN-1601: a Streams join of encrypted topics misses most matches
 
 **Found by** a model that tested Kafka's clients on real processes and had not written the gateway or the library.
 
@@ -15,11 +15,29 @@
 
 Both trade the wrong answer for a leak of what an encrypted topic promises to hide, in programs that join nothing. `EncryptedTopicTest#aRivalCannotWorkOutWhichPartitionAGuessedKeyGoesTo` fails under either. No test had guarded that before.
 
-**What is left to try.** Kafka's clients choose the partition themselves, so no hash can both agree with them and be secret.
+**The fix.** Kafka's clients choose the partition themselves, so no hash can both agree with them and be secret. But the numbers of the partitions can be secret. Everybody now places a key by Kafka's hash, and a topic that is created at level 4 stores Kafka's partition `p` at a secret place.
+Each placement is shuffled by itself, so a growth moves none. We had feared that this touches every offset, position and receipt. It touches none, because only the gateway's clients see Kafka's numbers.
 
-- The gateway and the library could number an encrypted topic's partitions by a secret permutation, and place keys by Kafka's hash. That touches every offset, position, receipt and growth.
-- The gateway could stop such a job aloud. Streams' assignment shows which topics a task reads together, but not whether it joins or only merges them, so jobs that are right today would stop too.
+| Keys of 100, in 12 partitions | Before | After |
+|---|---|---|
+| The library's that meet those of a plain topic | 6 | 100 |
+| A Kafka producer's that lie where a rival would guess | 100 | 19, and 11 with the prototype |
 
-**The remedy was run.** With `repartition()` on both inputs of the tester's job, all 100 payments found their account.
+These are single runs. In the second row, a partition that the shuffle happens to leave in place counts about 8 keys. That row is a leak that nobody had listed: the public hash of a Kafka producer showed where a guessed key lay.
 
-**Marked test.** `EncryptedTopicTest#aKeyHasThePartitionThatAJoinExpects`.
+**Where the gateway translates.** A [prototype](../a-table-of-jumps-at-the-edge.patch) rewrote requests and answers at the connection's edge. That has four faults.
+
+- A request that is relayed to another gateway is translated twice.
+- If the edge cannot find a topic or its key, and the handler then can, a batch is logged in the wrong partition.
+- One topic without a key fails or holds up a whole request.
+- Assignments are opaque there, and the coordinator compares them with the partitions of requests.
+
+So requests and assignments keep Kafka's numbers, and `KafkaPartitions` translates where a handler checks the partition anyway. Positions are stored under the exchange's numbers, which native readers and `tally lag` share.
+A batch must be taken under its partition in the order of arrival. If the order cannot be had then, the batch is refused under a number that no topic has, and the connection ends, so that nothing overtakes its retry.
+
+**Topics from before level 4** keep the library's old hash, or a key would move. The gateway cannot tell whether an app joins, so it refuses such a topic aloud if it has several partitions, until its operator lists it.
+To stop only Streams jobs was weighed: an assignment shows which topics a task reads together, but not whether it joins them.
+
+**Cost.** Kafka's numbers differ from the exchange's. A rival can tell which guessed keys share a partition, and into which growth a key falls. A gateway without the key can no longer look up such a topic's offsets.
+
+**Tests.** `SecretOrderTest`, `TopicWithoutAKeyTest#batchesKeepTheirOrderAndConsumersWaitIfTheTopicHasSeveralPartitions` and `LevelThreeSamplesTest#aGatewayServesAnEncryptedTopicOfSeveralPartitionsOnlyIfItsOperatorListsIt`. No real Streams job was run with the fix.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.governance.AppSet;
@@ -52,6 +53,18 @@ final class GatewayTopicOptions {
                     "Plain topics into which frameworks may copy encrypted records and connectors' settings. Default: none.")
     private List<String> plainTopics = new ArrayList<>();
 
+    // It lets apps go on with a topic in which the library and Kafka's clients disagree about a key's partition. It is
+    // empty by default, because a join misses matches there without an error. List a topic if only Kafka's clients
+    // publish to it, or no app counts on a key's partition. See journal/bugs/bug-conn-1601.md.
+    @Option(
+            names = "--old-encrypted-topics",
+            paramLabel = "NAME",
+            split = " *, *",
+            splitSynopsisLabel = ",",
+            description =
+                    "Encrypted topics of several partitions to serve although they are from before level 4. '*' is all. Default: none.")
+    private List<String> oldEncryptedTopics = new ArrayList<>();
+
     // It lets apps run that count on Kafka's auto.create.topics.enable. It is off by default, because a mistyped name
     // then makes a topic that only a quorum can delete. Turn it on for tests. See journal/kafkas-toolbox.md.
     @Option(
@@ -75,7 +88,9 @@ final class GatewayTopicOptions {
         if (partitionsOnFirstUse < 0 || partitionsOnFirstUse > CreateTopic.MAX_PARTITIONS) {
             throw new CommandException("--auto-create-topics takes 1 to 10000 partitions.");
         }
-        commonTopics.stream().filter(name -> !name.equals(TopicPolicy.ALL)).forEach(Names::require);
+        Stream.concat(commonTopics.stream(), oldEncryptedTopics.stream())
+                .filter(name -> !name.equals(TopicPolicy.ALL))
+                .forEach(Names::require);
         plainTopics.forEach(Names::require);
         return new TopicPolicy(
                 Set.copyOf(commonTopics),
@@ -83,6 +98,7 @@ final class GatewayTopicOptions {
                 byUser("--readers", readers, hasUsers),
                 encrypts,
                 Set.copyOf(plainTopics),
+                Set.copyOf(oldEncryptedTopics),
                 partitionsOnFirstUse,
                 new TimestampLead(timestampLeadMillis));
     }

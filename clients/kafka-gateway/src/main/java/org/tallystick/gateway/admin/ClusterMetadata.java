@@ -2,6 +2,7 @@ package org.tallystick.gateway.admin;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,6 +46,8 @@ import org.tallystick.ledger.roster.Address;
  *     can wait for its group without holding up the answers about others. If it were refused instead, its retry could come out of order
  */
 public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGroups) {
+    private static final long ORDER_WAIT_MILLIS = 1500;
+
     /** The highest that it knows. aiokafka asks in a lower one, and kafka-python in 1 or a higher one. */
     private static final int METADATA_VERSION_OF_KAFKAJS = 6;
 
@@ -98,7 +101,8 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
         return new ClusterMetadata(leader, brokers, false);
     }
 
-    private int leaderOf(Topic topic, int index) {
+    private int leaderOf(GatewayApp app, Topic topic, int kafkasIndex) {
+        int index = app.partitions().indexOf(topic.name(), kafkasIndex);
         return partsGroups ? idFor(leader, topic.groupOf(index) * IDS_BETWEEN_GROUPS) : leader.id();
     }
 
@@ -147,7 +151,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                         .thenCompose(all -> Futures.forEach(
                                 all,
                                 topic -> latestCopyOf(app, topic, hasQuorum)
-                                        .thenApply(latest -> describe(app, topic.name(), latest))))
+                                        .thenCompose(latest -> withLeaders(app, topic.name(), latest))))
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
                         request.data().topics().stream().distinct().toList(),
@@ -208,7 +212,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .thenCompose(topic -> hasQuorum
                         ? CompletableFuture.completedFuture(topic)
                         : app.topics().asItsHostsShow(topic))
-                .thenApply(topic -> describe(app, name, topic))
+                .thenCompose(topic -> withLeaders(app, name, topic))
                 .exceptionally(error -> {
                     short code = KafkaErrors.codeOf(error);
                     return new MetadataResponseTopic()
@@ -234,6 +238,14 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                                 .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()))));
     }
 
+    /** A secret order says which group holds a partition. Without it the broker is wrong, which serves that partition all the same. */
+    private CompletableFuture<MetadataResponseTopic> withLeaders(GatewayApp app, String name, Topic topic) {
+        CompletableFuture<?> ordered = partsGroups && topic.groups().size() > 1
+                ? app.partitions().learnOrderOf(topic).copy().orTimeout(ORDER_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(null);
+        return ordered.handle((_, _) -> describe(app, name, topic));
+    }
+
     private MetadataResponseTopic describe(GatewayApp app, String name, Topic topic) {
         boolean isTwin = !name.equals(topic.name());
         return new MetadataResponseTopic()
@@ -245,10 +257,10 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(leaderOf(topic, index))
+                                .setLeaderId(leaderOf(app, topic, index))
                                 .setLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH)
-                                .setReplicaNodes(List.of(leaderOf(topic, index)))
-                                .setIsrNodes(List.of(leaderOf(topic, index))))
+                                .setReplicaNodes(List.of(leaderOf(app, topic, index)))
+                                .setIsrNodes(List.of(leaderOf(app, topic, index))))
                         .toList());
     }
 

@@ -28,7 +28,6 @@ import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.QuorumContact;
-import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 
 /**
@@ -60,6 +59,8 @@ final class FetchBuffers {
     private final ScheduledExecutorService thread;
     private final GroupWaits waits;
     private final Runnable onNews;
+
+    /** By the numbers that the consumer gives its partitions. The feeds have the exchange's. */
     private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
     final Feed live;
@@ -86,7 +87,7 @@ final class FetchBuffers {
         if (buffer == null || !buffer.skipTo(offset) || isOutdated(partition, buffer)) {
             if (buffer != null) {
                 buffer.release();
-                backlog.unsubscribe(partition);
+                backlog.unsubscribe(inTheLog(partition));
             }
             buffer = new PartitionBuffer(offset, live, app.policy().timestampLead());
             buffers.put(partition, buffer);
@@ -101,7 +102,7 @@ final class FetchBuffers {
 
     /** A subscriber that has yet to read anything would wait for its offset, however far below that a loss begins. */
     private boolean isOutdated(TopicPartition partition, PartitionBuffer buffer) {
-        return buffer.span != null && buffer.isOutdatedBy(app.recoveries().lookUp(partition));
+        return buffer.span != null && buffer.isOutdatedBy(app.recoveries().lookUp(inTheLog(partition)));
     }
 
     /** The consumer is not told where the log ends until a quorum has shown that. */
@@ -151,7 +152,7 @@ final class FetchBuffers {
 
     private CompletableFuture<KafkaSpan> span(TopicPartition partition, PartitionBuffer buffer) {
         QuorumContact contact = Objects.requireNonNull(buffer.contact);
-        return app.numbers().span(partition).thenApply(span -> noted(span, contact));
+        return app.numbers().span(inTheLog(partition)).thenApply(span -> noted(span, contact));
     }
 
     private static KafkaSpan noted(KafkaSpan span, QuorumContact contact) {
@@ -169,17 +170,19 @@ final class FetchBuffers {
     }
 
     private void start(TopicPartition partition, PartitionBuffer buffer, long offset) {
-        app.partition(partition.topic(), partition.partition(), Right.READ)
+        app.partitions()
+                .findToFetch(partition.topic(), partition.partition())
                 .thenCompose(_ -> app.topic(partition.topic()))
                 .thenComposeAsync(
                         topic -> {
-                            waits.noteUseOf(topic.groupOf(partition.partition()));
-                            buffer.contact = app.contactWith(topic.groupOf(partition.partition()));
+                            int group = topic.groupOf(inTheLog(partition).partition());
+                            waits.noteUseOf(group);
+                            buffer.contact = app.contactWith(group);
                             if (!KafkaOffsets.isPossible(offset)) {
                                 throw new OffsetOutOfRangeException(offset + " is not an offset.");
                             }
                             startReading(partition, buffer);
-                            return FetchPlaces.of(app, partition, offset);
+                            return FetchPlaces.of(app, inTheLog(partition), offset);
                         },
                         thread)
                 .whenCompleteAsync(
@@ -219,7 +222,7 @@ final class FetchBuffers {
         if (memoryTimer == null) {
             memoryTimer = thread.scheduleWithFixedDelay(this::makeWayIfUnfetched, 1, 1, TimeUnit.SECONDS);
         }
-        live.seek(partition, Start.offset(buffer.nextOffset()));
+        live.seek(inTheLog(partition), Start.offset(buffer.nextOffset()));
     }
 
     /** A timer does this, because a consumer that has paused all its partitions sends no fetch. */
@@ -297,7 +300,7 @@ final class FetchBuffers {
         PartitionBuffer buffer = buffers.remove(partition);
         if (buffer != null) {
             buffer.release();
-            buffer.feed().unsubscribe(partition);
+            buffer.feed().unsubscribe(inTheLog(partition));
         }
     }
 
@@ -339,9 +342,18 @@ final class FetchBuffers {
         backlog.setPaused(isFull);
     }
 
+    private TopicPartition inTheLog(TopicPartition named) {
+        return new TopicPartition(named.topic(), app.partitions().indexOf(named.topic(), named.partition()));
+    }
+
+    private @Nullable PartitionBuffer bufferOf(TopicPartition inTheLog) {
+        int named = app.partitions().kafkasIndexOf(inTheLog.topic(), inTheLog.partition());
+        return buffers.get(named == inTheLog.partition() ? inTheLog : new TopicPartition(inTheLog.topic(), named));
+    }
+
     /** Null if the partition has left that feed. */
-    private @Nullable PartitionBuffer bufferOf(Feed feed, TopicPartition partition) {
-        PartitionBuffer buffer = buffers.get(partition);
+    private @Nullable PartitionBuffer bufferOf(Feed feed, TopicPartition inTheLog) {
+        PartitionBuffer buffer = bufferOf(inTheLog);
         return buffer != null && buffer.feed().equals(feed) ? buffer : null;
     }
 
@@ -370,7 +382,7 @@ final class FetchBuffers {
     }
 
     private void onDiverged(TopicPartition partition, ClientException error) {
-        PartitionBuffer buffer = buffers.get(partition);
+        PartitionBuffer buffer = bufferOf(partition);
         if (buffer == null) {
             return;
         }

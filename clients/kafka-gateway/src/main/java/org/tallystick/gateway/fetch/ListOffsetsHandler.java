@@ -2,6 +2,7 @@ package org.tallystick.gateway.fetch;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,7 +32,6 @@ import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.StepQueue;
-import org.tallystick.ledger.governance.Right;
 
 /**
  * Answers one connection's ListOffsets. Times are the timestamps that a fetch shows: the records' own, and in a topic of receipts the
@@ -107,7 +107,8 @@ public final class ListOffsetsHandler {
     }
 
     private CompletableFuture<ListOffsetsPartitionResponse> answer(String topic, ListOffsetsPartition asked) {
-        return app.partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
+        return app.partitions()
+                .find(Objects.requireNonNull(ReceiptTopics.topicBehind(topic)), asked.partitionIndex())
                 .thenComposeAsync(
                         partition -> answer(partition, asked.timestamp(), ReceiptTopics.isReceiptsTopic(topic)), thread)
                 .exceptionally(error -> {

@@ -16,7 +16,6 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.VerifiedHeaders;
-import org.tallystick.ledger.governance.Right;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
 public final class ReceiptTopics {
@@ -71,7 +70,8 @@ public final class ReceiptTopics {
     /** It gives the first receipt whatever its size, and never fails. */
     static CompletableFuture<PartitionData> fetch(
             GatewayApp app, TopicPartition twin, long offset, int maxBytes, Executor thread) {
-        return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
+        return app.partitions()
+                .find(partitionBehind(twin).topic(), twin.partition())
                 .thenCompose(partition -> FetchPlaces.of(app, partition, offset).thenCompose(place -> {
                     KafkaSpan span = place.span();
                     if (place.offset() == span.inTheLog().end().nextOffset()) {

@@ -266,7 +266,7 @@ public final class FirstReads {
 
     private void oweEnd(String group, TopicPartition partition, long end, Topic topic) {
         TableNote.ofTopicRead(group, partition.topic()).ifPresent(note -> owed.put(note, 1L));
-        owed.merge(TableNote.ofRunFrom(group, partition), end + 1, Math::min);
+        owed.merge(store.noteOfRunFrom(group, partition), end + 1, Math::min);
         owed.putIfAbsent(TableNote.ofRun(group, partition.topic()), (long) topic.partitionCount());
     }
 
@@ -278,7 +278,7 @@ public final class FirstReads {
                 TableNote.ofTopicRead(group, topic).ifPresent(note -> owed.put(note, 1L));
                 owed.put(TableNote.ofRunFromARecord(group, topic), 1L);
                 owed.put(TableNote.ofStartsAtARecord(group, topic), 1L);
-                unusedEnds.add(TableNote.ofRunFrom(group, start.partition()));
+                unusedEnds.add(store.noteOfRunFrom(group, start.partition()));
             } else if (start.offset() > 0) {
                 latest.add(group);
                 owed.put(TableNote.ofMemberFromTheEnd(group, ConsumerTrace.hashOf(start.member())), 1L);

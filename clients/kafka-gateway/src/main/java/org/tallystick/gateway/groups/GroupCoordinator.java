@@ -77,7 +77,6 @@ import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
@@ -426,7 +425,8 @@ public final class GroupCoordinator {
         if (commit.note().getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
             return CompletableFuture.failedFuture(new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB."));
         }
-        return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+        return app.partitions()
+                .find(ReceiptTopics.partitionBehind(asked).topic(), asked.partition())
                 .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                         ? app.numbers().start(partition)
                         : CompletableFuture.completedFuture(commit.offset()))

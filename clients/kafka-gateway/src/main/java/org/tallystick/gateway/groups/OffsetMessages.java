@@ -6,8 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -43,6 +45,11 @@ final class OffsetMessages {
      * @param unstored the notes of its first start that have found no room
      */
     record Resumed(Bookmarks bookmarks, Map<TopicPartition, Bookmark> runStarts, Map<TableNote, Integer> unstored) {
+        List<TopicPartition> partitions() {
+            return Stream.concat(bookmarks.byPartition().keySet().stream(), runStarts.keySet().stream())
+                    .toList();
+        }
+
         Resumed with(Map<TopicPartition, Bookmark> starts) {
             return new Resumed(bookmarks.with(starts), runStarts, unstored);
         }
@@ -81,6 +88,10 @@ final class OffsetMessages {
     static boolean isUnreadable(Throwable error) {
         ApiException cause = KafkaErrors.asKafkas(error);
         return cause instanceof UnknownTopicOrPartitionException || cause instanceof TopicAuthorizationException;
+    }
+
+    static boolean isMisnamed(Throwable error) {
+        return KafkaErrors.asKafkas(error) instanceof InvalidTopicException;
     }
 
     /** None if it asks for all that the group has, as only tools do. */

@@ -46,6 +46,7 @@ final class OffsetStore {
     private final Executor thread;
     private final List<TableWriter> tables;
     private final CommittedOffsets offsets;
+    private final StoredPartitions places;
     private final DeletedTopics deleted;
 
     /** For each group that has commits under way, when all of those have ended. */
@@ -55,6 +56,7 @@ final class OffsetStore {
         this.app = app;
         this.thread = thread;
         this.offsets = new CommittedOffsets(app);
+        this.places = new StoredPartitions(app.partitions());
         this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
@@ -91,7 +93,10 @@ final class OffsetStore {
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(resolve(group, positions, partitions, caller, origin));
+                            return forConsumers(Futures.on(thread, places.find(partitions))
+                                    .thenCompose(stored -> resolve(group, positions, stored, caller, origin)
+                                            .thenApply(resumed -> places.shown(
+                                                    resumed, stored.isEmpty() ? resumed.partitions() : stored))));
                         },
                         thread);
     }
@@ -101,7 +106,9 @@ final class OffsetStore {
         var doubted =
                 new DoubtedOffsets(app, topic -> CopyNotes.mayBeACopy(topic, this::has), group, positions, caller);
         if (partitions.isEmpty()) {
-            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, origin));
+            return deleted.leaveOutOf(positions.bookmarks())
+                    .thenCompose(places::findAll)
+                    .thenCompose(all -> doubted.resolveAll(all, origin));
         }
         return doubted.resolve(partitions, origin)
                 .thenComposeAsync(
@@ -121,6 +128,11 @@ final class OffsetStore {
         return CompletableFuture.completedFuture(tables.get(note.tableIndex()))
                 .thenComposeAsync(TableWriter::peek, thread)
                 .thenApply(table -> table.numberOf(note) > 0);
+    }
+
+    /** For a partition that has been found. */
+    TableNote noteOfRunFrom(String group, TopicPartition named) {
+        return TableNote.ofRunFrom(group, places.of(named));
     }
 
     CompletableFuture<Void> store(TableNote note) {
@@ -164,11 +176,12 @@ final class OffsetStore {
         tables.forEach(TableWriter::renewIfDue);
     }
 
-    /** @param bookmarks with Kafka's offsets. An empty one clears its partition */
+    /** @param bookmarks with Kafka's offsets, in partitions that have been found. An empty one clears its partition */
     CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks) {
         var kafkas = new HashMap<TopicPartition, Long>();
         var stored = new HashMap<TopicPartition, Optional<Bookmark>>();
-        bookmarks.forEach((partition, bookmark) -> {
+        bookmarks.forEach((named, bookmark) -> {
+            TopicPartition partition = places.of(named);
             bookmark.ifPresent(its -> kafkas.put(partition, its.nextOffset()));
             stored.put(partition, bookmark.map(CommittedOffsets::inTheLog));
         });

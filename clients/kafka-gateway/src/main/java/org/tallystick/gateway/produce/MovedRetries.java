@@ -155,8 +155,14 @@ public final class MovedRetries {
             this.timeoutMillis = timeoutMillis;
         }
 
-        /** Returns the topic, once the batch may be sent. */
-        CompletableFuture<Topic> add(TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed) {
+        /**
+         * Returns the topic, once the batch may be sent.
+         *
+         * @param kafkasIndex the partition's, by which its client deals
+         */
+        CompletableFuture<Topic> add(
+                TopicPartition partition, int kafkasIndex, IncomingBatch batch, CompletableFuture<Topic> allowed) {
+            var named = new TopicPartition(partition.topic(), kafkasIndex);
             producerId = batch.producerId();
             topics.add(allowed);
             List<Content> keyless = batch.contents().stream()
@@ -168,14 +174,14 @@ public final class MovedRetries {
             long keyedSum = 0;
             if (keyless.size() < batch.contents().size()) {
                 var _ = allowed.thenRun(() -> partitionOrder.neverTurn(partition.topic()));
-                keyedSum = addKeyed(partition, batch);
+                keyedSum = addKeyed(named, batch);
             }
             batches.put(partition, new NumberedBatch(batch.producerId(), batch.firstSequence(), sum + keyedSum));
             if (!keyless.isEmpty()) {
                 key += sum;
                 Long stamp = keyless.getLast().timestampMillis();
                 stampMillis = PinnedBatch.isFresh(stamp, arrivedAtMillis) ? stamp : null;
-                deal.add(partition, allowed, keyless.size(), sum);
+                deal.add(named, allowed, keyless.size(), sum);
             }
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
         }

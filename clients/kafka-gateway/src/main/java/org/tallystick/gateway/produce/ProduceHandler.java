@@ -27,6 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
@@ -50,7 +51,7 @@ import org.tallystick.ledger.roster.Names;
 /** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
 public final class ProduceHandler {
     private static final int MAX_PARTITIONS = 16_384;
-    private static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The Java client knows this value alone. */
     private static final long UNKNOWN_OFFSET = -1;
@@ -221,13 +222,21 @@ public final class ProduceHandler {
             long unknown = call.software == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
             var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
             var answered = new CompletableFuture<Errors>();
-            CompletableFuture<Long> outcome = order.then(
-                            () -> intake.take(part.records(), call.software, call.deadline, call.whole.isEmpty())
-                                    .thenApply(batch -> publishCharged(
-                                            topic, part.index(), batch.from(call.library), call, answered)))
+            CompletableFuture<Destination> destination =
+                    Destination.of(app.partitions(), topic, part.index(), call.deadline);
+            CompletableFuture<Long> outcome = order.then(() -> Futures.on(itsThread, destination)
+                            .thenCompose(to -> intake.take(
+                                            part.records(), call.software, call.deadline, call.whole.isEmpty())
+                                    .thenApply(batch -> publishCharged(to, batch.from(call.library), call, answered))))
                     .thenCompose(base -> base)
                     .thenApply(base -> base.orElse(unknown));
             call.outcomes.add(outcome);
+            if (!destination.isDone()) {
+                // It may be waiting for the topic's first key.
+                var _ = app.partition(topic, part.index(), Right.PUBLISH)
+                        .thenCompose(_ -> app.topic(topic))
+                        .thenCompose(its -> firstKeys.onBatchFor(its, user, outcome));
+            }
             return outcome.handle((offset, error) -> {
                 ApiException cause = error == null ? null : answerFor(error);
                 answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
@@ -240,25 +249,32 @@ public final class ProduceHandler {
 
         /** A batch that has been sent stays with the client library after its request has timed out, and is charged as long. */
         private CompletableFuture<OptionalLong> publishCharged(
-                String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
+                Destination to, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
             int bytes = batch.bytes();
             int count = batch.contents().size();
-            CompletableFuture<OptionalLong> base = Futures.attempt(() -> publish(topic, index, batch, call, answered))
+            CompletableFuture<OptionalLong> base = Futures.attempt(() -> publish(to, batch, call, answered))
                     .whenComplete((_, _) -> intake.release(bytes))
                     .thenCompose(logged -> baseOffsetOf(logged, count));
             // P4: any other producer's retry could be logged as well, so it is given all of its time.
             return batch.isIdempotent() && batch.sender() != ClientSoftware.UNNAMED
                     ? waits.unlessSilent(
-                            topic,
-                            index,
+                            to.topic(),
+                            to.index(),
                             base,
                             () -> new TimeoutException("Too few members answer. `tally status` shows which."))
                     : base;
         }
 
         private CompletableFuture<List<Receipt>> publish(
-                String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
-            CompletableFuture<Topic> allowed = allow(topic, index, batch, call, waits);
+                Destination to, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
+            String topic = to.topic();
+            int index = to.index();
+            if (to.isNowhere()
+                    && !(KafkaErrors.causeOf(to.checked().exceptionNow()) instanceof AuthorizationException)) {
+                // P2: the producer sends it again, with all that it has sent since.
+                inflow.hangUp();
+            }
+            CompletableFuture<Topic> allowed = allow(to, batch, call, waits);
             if (!Names.isValid(topic) || index < 0) {
                 // No such partition is ever allowed.
                 return allowed.thenApply(_ -> List.of());
@@ -266,10 +282,11 @@ public final class ProduceHandler {
             // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
             var partition = new TopicPartition(topic, index);
             CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
-                    ? publishOnce(partition, batch, allowed, call, answered)
+                    ? publishOnce(to, batch, allowed, call, answered)
                     : publishPlain(partition, batch, allowed, call, answered);
-            CompletableFuture<Boolean> mayGetAKey =
-                    allowed.thenCompose(its -> firstKeys.onBatchFor(its, user, receipts));
+            CompletableFuture<Boolean> mayGetAKey = allowed.exceptionallyCompose(
+                            error -> KafkaErrors.is(Failure.NO_KEY, error) ? app.topic(topic) : allowed)
+                    .thenCompose(its -> firstKeys.onBatchFor(its, user, receipts));
             return missingKeys.refuseWithoutAKey(topic, receipts, mayGetAKey).thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;
@@ -343,7 +360,8 @@ public final class ProduceHandler {
     }
 
     /** Fails if the batch must not be sent. One that wants no answer is kept through an outage, as nobody would send it again. */
-    private CompletableFuture<Topic> allow(String topic, int index, IncomingBatch batch, Call call, GroupWaits waits) {
+    private CompletableFuture<Topic> allow(Destination to, IncomingBatch batch, Call call, GroupWaits waits) {
+        String topic = to.topic();
         ApiException refusal = ReceiptTopics.isReceiptsTopic(topic)
                 ? new InvalidTopicException(
                         "The gateway keeps names that begin so for receipts, which can only be read.")
@@ -351,7 +369,7 @@ public final class ProduceHandler {
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
-        CompletableFuture<Topic> found = app.partition(topic, index, Right.PUBLISH)
+        CompletableFuture<Topic> found = to.checked()
                 .thenCompose(_ -> app.topic(topic))
                 .thenCompose(its -> {
                     ConnectorSettings.requireSafe(batch.contents(), its, app.policy());
@@ -363,7 +381,7 @@ public final class ProduceHandler {
                 });
         return call.deadline.isNever()
                 ? found
-                : found.thenCompose(its -> awaitQuorum(its.groupOf(index), batch, call.deadline, waits)
+                : found.thenCompose(its -> awaitQuorum(its.groupOf(to.index()), batch, call.deadline, waits)
                         .thenApply(_ -> its));
     }
 
@@ -394,14 +412,15 @@ public final class ProduceHandler {
 
     /** Of the clients that are tested, only kafkajs deals a retry's records anew and lends out its numbers, and it gives no name. */
     private CompletableFuture<List<Receipt>> publishOnce(
-            TopicPartition partition,
+            Destination to,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
             Call call,
             CompletableFuture<Errors> answered) {
+        var partition = new TopicPartition(to.topic(), to.index());
         if (batch.sender() == ClientSoftware.UNNAMED) {
             return idempotent.publish(
-                    partition, batch, call.moves.add(partition, batch, allowed), call.whole, answered);
+                    partition, batch, call.moves.add(partition, to.kafkas(), batch, allowed), call.whole, answered);
         }
         var alone = new WholeRequest();
         CompletableFuture<List<Receipt>> receipts = idempotent.publish(partition, batch, allowed, alone, answered);

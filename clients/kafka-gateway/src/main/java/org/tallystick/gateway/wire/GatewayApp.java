@@ -43,6 +43,7 @@ public final class GatewayApp {
 
     private final KnownTopics topics;
     private final KafkaNumbers numbers;
+    private final KafkaPartitions partitions = new KafkaPartitions(this);
     private final LastRecoveries recoveries = new LastRecoveries(this);
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
@@ -140,6 +141,10 @@ public final class GatewayApp {
             }
             return found;
         });
+    }
+
+    public KafkaPartitions partitions() {
+        return partitions;
     }
 
     public KafkaNumbers numbers() {

@@ -15,6 +15,7 @@ import org.tallystick.ledger.governance.Topic;
  * @param readers likewise
  * @param encrypts whether every new topic is encrypted
  * @param plainTopics those into which frameworks may write secrets although they are not encrypted
+ * @param oldEncryptedTopics those from before level 4 that it serves although the library places keys there in its own way, or {@link #ALL}
  * @param partitionsOnFirstUse those of a topic that is created because a client asks for it. With 0, none is
  */
 public record TopicPolicy(
@@ -23,6 +24,7 @@ public record TopicPolicy(
         Map<String, AppSet> readers,
         boolean encrypts,
         Set<String> plainTopics,
+        Set<String> oldEncryptedTopics,
         int partitionsOnFirstUse,
         TimestampLead timestampLead) {
     public static final String ALL = "*";
@@ -31,11 +33,11 @@ public record TopicPolicy(
             "mm2-(configs|status)\\..*\\.internal|(.*[._-])?(connect-configs|connect-status|mirror-status)");
 
     public static final TopicPolicy DEFAULT =
-            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), 0, TimestampLead.DEFAULT);
+            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), Set.of(), 0, TimestampLead.DEFAULT);
 
     /** For an exchange whose members are all one person's. */
     public static final TopicPolicy LOCAL =
-            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, Set.of(), 1, TimestampLead.DEFAULT);
+            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, Set.of(), Set.of(), 1, TimestampLead.DEFAULT);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);
@@ -62,6 +64,10 @@ public record TopicPolicy(
     /** Whether what a framework writes there must be free of passwords, and of copies of encrypted records. */
     public boolean keepsSecretsFrom(Topic topic) {
         return !topic.isEncrypted() && !plainTopics.contains(topic.name());
+    }
+
+    boolean servesOldEncrypted(String topic) {
+        return oldEncryptedTopics.contains(topic) || oldEncryptedTopics.contains(ALL);
     }
 
     /** For a topic whose creator names no number. */

@@ -255,6 +255,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         var content = new Content(new byte[1], new byte[1], List.of(), nowMillis);
         CompletableFuture<Topic> taken = keyed.add(
                 new TopicPartition(TOPIC.name(), partition),
+                partition,
                 new IncomingBatch(1, (short) 0, sequences[partition], List.of(content), 1),
                 CompletableFuture.completedFuture(TOPIC));
         connection.end(keyed);
@@ -700,6 +701,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         var content = new Content(keyOfRecords, "a".getBytes(StandardCharsets.UTF_8), List.of(), nowMillis);
         var _ = refused.add(
                 new TopicPartition(TOPIC.name(), 0),
+                0,
                 new IncomingBatch(1, (short) 0, 0, List.of(content), 1),
                 CompletableFuture.failedFuture(new IllegalStateException("There is no room for it.")));
         connection.end(refused);
@@ -783,6 +785,7 @@ class MovedRetriesTest implements MovedRetries.Store {
                     .toList();
             parts.add(request.add(
                             new TopicPartition(TOPIC.name(), partition),
+                            partition,
                             new IncomingBatch(1, (short) 0, sequences[partition], contents, 1),
                             CompletableFuture.completedFuture(TOPIC))
                     .thenRun(() -> append(partition, values)));

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +45,30 @@ class TopicWithoutAKeyTest {
                 assertThat(leak).failsWithin(Duration.ofSeconds(5));
             } finally {
                 sharer.close(Duration.ZERO);
+            }
+        }
+    }
+
+    /** Without the key it cannot tell where a batch belongs, or what a consumer has asked for. */
+    @Test
+    void batchesKeepTheirOrderAndConsumersWaitIfTheTopicHasSeveralPartitions(@TempDir Path folder) {
+        try (var rig = GatewayRig.withNodesInThisJvm(folder)) {
+            rig.announceKey();
+            String own = rig.exchange.roster().memberName(0);
+            String secrets = createWithoutAKey(rig, own + ".secrets", 8, AppSet.of(own));
+            try (var producer = rig.producer("batch.size=1");
+                    var consumer = rig.consumer()) {
+                var partition = new TopicPartition(secrets, 3);
+                consumer.assign(List.of(partition));
+                consumer.seek(partition, 0);
+                assertThat(consumer.poll(Duration.ofSeconds(8))).isEmpty();
+
+                GatewayRig.messages(0, 20)
+                        .forEach(value -> producer.send(new ProducerRecord<>(secrets, 3, null, value)));
+
+                assertThat(GatewayRig.poll(consumer, 20))
+                        .map(ConsumerRecord::value)
+                        .isEqualTo(GatewayRig.messages(0, 20));
             }
         }
     }
@@ -159,9 +185,13 @@ class TopicWithoutAKeyTest {
     }
 
     private static String createWithoutAKey(GatewayRig rig, String name, AppSet users) {
+        return createWithoutAKey(rig, name, 1, users);
+    }
+
+    private static String createWithoutAKey(GatewayRig rig, String name, int partitions, AppSet users) {
         Governance governance = rig.client.governance();
         CreateTopic command =
-                new CreateTopic(name, 1).with(new Access(users, users)).encrypted();
+                new CreateTopic(name, partitions).with(new Access(users, users)).encrypted();
         Decision motion =
                 governance.propose(rig.exchange.authority(0), name, command).join();
         for (int voter = 1; motion.state() == Decision.State.OPEN; voter++) {

@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.acceptance.upgrade.OldFoldersTest.bothVerifiersAccept;
 import static org.tallystick.acceptance.upgrade.OldFoldersTest.hasKafkaOffset;
 import static org.tallystick.acceptance.upgrade.OldFoldersTest.releases;
@@ -12,9 +13,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +35,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.node.local.FreePorts;
 
 /** What commit 073fec630 stored is still whole after the vote for the latest level. */
 @Tag("split")
@@ -189,5 +199,84 @@ class LevelThreeSamplesTest {
                     .isEqualTo(expected);
             hasKafkaOffset(sample.folder.resolve("client.profile"), 12);
         }
+    }
+
+    /** The sample's group has committed 12, after its recovery. Offsets jump with the first batch of the next level. */
+    @Test
+    void aKafkaGroupFromAfterALossGoesOnAcrossTheJumpAtTheVote() throws Exception {
+        try (var sample = new OldSample(3, "loss", folder)) {
+            sample.exchange.startAll();
+            var partition = new TopicPartition("customs.releases", 0);
+            try (var gateway = new Gateway(
+                            GatewayOptions.onLoopback(0, ClientProfile.read(sample.folder.resolve("client.profile"))));
+                    var producer = producerAt(gateway.address());
+                    var consumer = consumerAt(gateway.address(), "kafka-readers")) {
+                var record = new ProducerRecord<String, String>(partition.topic(), 0, null, "new");
+                assertThat(producer.send(record).get().offset()).isEqualTo(15);
+                sample.voteForTheLatestLevel();
+                assertThat(producer.send(record).get().offset()).isEqualTo((1L << 48) + 16);
+
+                consumer.assign(List.of(partition));
+                assertThat(poll(consumer, 5))
+                        .map(ConsumerRecord::offset)
+                        .containsExactly(12L, 13L, 14L, 15L, (1L << 48) + 16);
+                consumer.commitSync(Map.of(partition, new OffsetAndMetadata(14)));
+                assertThat(consumer.committed(Set.of(partition)))
+                        .as("which lies beyond what the recovery had kept, and is not taken for lost")
+                        .containsValue(new OffsetAndMetadata(14));
+            }
+        }
+    }
+
+    @Test
+    void aGatewayServesAnEncryptedTopicOfSeveralPartitionsOnlyIfItsOperatorListsIt() throws Exception {
+        try (var sample = new OldSample(3, "proofs", folder)) {
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+            var record = new ProducerRecord<>("customs.keyed", "key 0", "new");
+            int port = FreePorts.next().port();
+            String address = "127.0.0.1:" + port;
+            String command = "gateway --profile customs.profile --port " + port;
+
+            try (var gateway = sample.start(command).awaitOutput("ready:");
+                    var producer = producerAt(address);
+                    var consumer = consumerAt(address, "refused")) {
+                assertThatThrownBy(producer.send(record)::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+                consumer.subscribe(List.of(record.topic()));
+                assertThatThrownBy(() -> poll(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
+                gateway.awaitOutput("--old-encrypted-topics customs.keyed");
+            }
+            try (var gateway = sample.start(command + " --old-encrypted-topics customs.keyed")
+                            .awaitOutput("ready:");
+                    var producer = producerAt(address);
+                    var consumer = consumerAt(address, "served")) {
+                producer.send(record).get();
+                consumer.subscribe(List.of(record.topic()));
+                assertThat(poll(consumer, 9))
+                        .map(ConsumerRecord::value)
+                        .hasSize(9)
+                        .contains("keyed 7", "new");
+            }
+        }
+    }
+
+    private static KafkaProducer<String, String> producerAt(Object gateway) {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", gateway.toString()), new StringSerializer(), new StringSerializer());
+    }
+
+    private static KafkaConsumer<String, String> consumerAt(Object gateway, String group) {
+        return new KafkaConsumer<>(
+                Map.of("bootstrap.servers", gateway.toString(), "group.id", group, "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer());
+    }
+
+    private static List<ConsumerRecord<String, String>> poll(KafkaConsumer<String, String> consumer, int count) {
+        var records = new ArrayList<ConsumerRecord<String, String>>();
+        while (records.size() < count) {
+            consumer.poll(Duration.ofSeconds(1)).forEach(records::add);
+        }
+        return records;
     }
 }
