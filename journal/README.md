@@ -176,7 +176,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Amended by [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) |
 | [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Amended by [a-restart-under-load](a-restart-under-load.md) |
 | [a-restart-under-load](a-restart-under-load.md) | Where a restart's CPU goes. The cache now holds native libraries and picocli. Method profiles and other compiler settings lost. | Holds |
-| [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
+| [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Amended by [two-queues](two-queues.md) |
+| [two-queues](two-queues.md) | The full check ran out of lanes before cores. Simulated work has its own queue, and a failed job keeps its logs. | Holds |
 | [cheaper-seeds](cheaper-seeds.md) | What a simulated seed costs, and how it was made cheaper. | Holds |
 
 ## Testing and attacks
