@@ -48,6 +48,7 @@ final class LoneLease {
     private boolean hasWarned;
 
     private volatile @Nullable Moment renewedAt;
+    private volatile boolean hasFailed;
     private volatile boolean isEnded;
 
     /** The monotonic clock stands still while the machine is suspended, and the wall clock can be set back. So both must agree. */
@@ -69,10 +70,15 @@ final class LoneLease {
 
     /** Fails if another kind of reader is at work. Otherwise the entry is renewed for as long as the subscriber reads the topic. */
     CompletableFuture<Void> take() {
-        return inTurn(this::renew).thenRun(() -> {
+        return inTurn(this::renew).thenRun(this::onTaken);
+    }
+
+    /** One that has ended meanwhile would hold its subscriber back for good. */
+    private synchronized void onTaken() {
+        if (!isEnded) {
             subscriber.readOnlyUnder(this);
             beatLater();
-        });
+        }
     }
 
     /** Call it once the reader has saved. The gateway heeds no lease of a name that has never been saved under. */
@@ -94,7 +100,7 @@ final class LoneLease {
     }
 
     private void beatLater() {
-        after(isValid() ? BEAT : LOOK, () -> subscriber.isReading(topic))
+        after(isValid() && !hasFailed ? BEAT : LOOK, () -> subscriber.isReading(topic))
                 .thenAccept(isReading -> (isReading
                                 ? inTurn(() -> renew().exceptionallyCompose(this::unlessPassing))
                                 : CompletableFuture.<Void>completedFuture(null))
@@ -107,6 +113,7 @@ final class LoneLease {
         }
         boolean warns = !hasWarned && !isValid();
         hasWarned |= warns;
+        hasFailed = true;
         LOG.log(
                 warns ? System.Logger.Level.WARNING : System.Logger.Level.DEBUG,
                 "The reader '" + group + "' cannot renew its lease on " + topic + ", and reads only while it has one: "
@@ -191,6 +198,7 @@ final class LoneLease {
                 .thenRun(() -> {
                     renewedAt = began;
                     hasWarned = false;
+                    hasFailed = false;
                     subscriber.onLeaseChanged();
                 });
     }

@@ -189,6 +189,25 @@ class OneKindOfReaderTest extends GatewayStory {
     }
 
     @Test
+    void aResumeThatIsClosedBeforeItHasItsLeaseLeavesItsSubscriberFreeToRead() {
+        start();
+        var reader = new LoneReader(true);
+        reader.isMuted = true;
+        CompletableFuture<Void> resumed = reader.beginToResume(TOPIC);
+        pass(Duration.ofMillis(500));
+        gateway.clientThread.runNow(reader.saved::close);
+        reader.isMuted = false;
+        exchange.runUntil(resumed::isDone);
+        assertThatThrownBy(resumed::join).hasMessageContaining("closed");
+
+        in(gateway, () -> reader.subscriber.subscribe(TOPIC, Start.earliest()));
+        pass(LEASE);
+        publish();
+
+        assertThat(reader.poll()).hasSize(1);
+    }
+
+    @Test
     void aLoneReaderThatMembersHaveFollowedGetsNothingMore() {
         start();
         LoneReader reader = reader();
