@@ -14,6 +14,9 @@ It still votes for the checkpoint from its own trim point too. Otherwise a liar 
 
 **What remains.** Nodes that have jumped do not get the older batches back, so only the others serve those. Until the log is trimmed that far their stores also have only the lost checkpoint to show, so readers and anchors rely on the others too. By reading, honest nodes that have all jumped, to different lost points, can still be split by a liar that holds more than any of them, until the log has been trimmed that far. That would hold up checkpoints. It would lose nothing and give no wrong answer, and has no test.
 
+**A seed that shows what remains.** On 73b817af7, `./tally simulate 58124 --secrets --mixed` breaks `NOTHING_IS_DROPPED_EARLY`. One member certifies a checkpoint at height 20 that trims to 14, and 0.35 s later all seven disks are wiped or rolled back. The recovery keeps height 19.
+That member still has the lost trim point, and an empty peer takes the log up there. This was read from the trace. A quorum had certified that those batches were due, so nothing goes before its time, but the simulator allows such a jump only to a node that does not know the recovery. Its check was left as it is.
+
 **Siblings.** [NEW-CORE-26](bug-new-core-26.md) and [NEW-CORE-31](bug-new-core-31.md), the store's, which `LostTrimProofTest` shows too.
 
 **Tests.** `LostTrimPointTest`: the first case, a restart, a peer whose log is trimmed too, and a group in which every honest node has jumped. They run in memory. `LostTrimProofTest#theSummaryLacksMarksUntilThen` covers the store.
