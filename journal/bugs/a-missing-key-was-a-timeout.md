@@ -10,4 +10,4 @@
 
 **What else was weighed.** To check the key before each batch would take a second rule beside the library's, and a race between the two.
 
-**Tests.** `TopicWithoutAKeyTest#aGatewayThatCannotGetTheKeyRefusesEachBatchAndSaysWhy` and a case of `BatchOutcomeTest`. kcat is refused at its first try, with and without idempotence.
+**Tests.** `TopicWithoutAKeyTest#aGatewayThatCannotGetTheKeyRefusesEachBatchAndSaysWhy`, and cases of `SecretsAtTheGatewayTest` and `BatchOutcomeTest` with planted bugs. kcat is refused at its first try, with and without idempotence.
