@@ -78,7 +78,6 @@ public final class FetchHandler {
         CompletableFuture<PartitionData> fetch(TopicPartition twin, long offset, int maxBytes);
     }
 
-    private final GatewayApp app;
     private final ReceiptSource receipts;
     private final ScheduledExecutorService thread;
     private final FetchBuffers fetchBuffers;
@@ -123,7 +122,6 @@ public final class FetchHandler {
             ScheduledExecutorService thread,
             GroupWaits waits,
             ReceiptSource receipts) {
-        this.app = app;
         this.receipts = receipts;
         this.thread = thread;
         this.fetchBuffers = new FetchBuffers(app, memory, thread, waits, this::look);
