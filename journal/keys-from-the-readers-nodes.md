@@ -65,6 +65,9 @@ A model that had not written the design read it before it was built. It found no
 With `--secrets` the simulator revokes apps between changes of readers, gives a quarter of the apps old profiles, and checks that no retired step seals anything two minutes later.
 Its lists of readers now have f + 1 members at least, since a topic whose readers all lie has no keys to give.
 
+Two runs were made by hand. With one node of this release beside three of 073fec630, a new profile of an old node's member got its key from the new node, and an old client read a topic whose grant that node had written.
+And `tally bench --encrypted` with 280 clients and 20 topics had 4,951 messages acknowledged and read back, with no violation.
+
 - A test expected a removed reader not to know the order of partitions. It does, as that never changes.
 - The warning of `credential revoke` was first to go by when the member had announced its key. But an old profile holds the secret whether or not that was ever announced, so it goes by when the authority key came in.
 
