@@ -60,3 +60,4 @@ Before any recovery none of these reads a batch.
 
 The gateway's simulator ran no recovery before this, and had no planted bug. `LossSimulation` now restores backups up to three times in each seed.
 Of the first four bugs that were planted, the twelve usual seeds missed one: a claim that never lapses. It is not kept, and that hole in the seeds remains.
+Of six that were planted for the new rules, one got through at first: a fetch that waits at a lost offset. Its subscriber pins the head as it starts, and so notices the loss by itself. The rule is needed only if no member has answered that subscriber yet, and a story now brings that about.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -33,6 +34,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.StagedRecoveries.Backups;
 import org.tallystick.simulator.world.World;
 
@@ -97,6 +99,28 @@ class OffsetsAfterALossTest extends GatewayStory {
         assertThat(consumer.fetch().highWatermark()).isEqualTo(10);
 
         recoverFrom(backups);
+        publish("new", 2);
+
+        assertThat(consumer.read(2)).isEqualTo(values("new", 2));
+    }
+
+    /** The gateway learns the log's end, but its subscriber, which asks next, gets no head by whose hash it would notice the loss. */
+    @Test
+    void soDoesOneWhoseSubscriberNoMemberHadAnswered() {
+        start();
+        Backups backups = publishFiveAndFiveToLose();
+        var consumer = new Consumer(TOPIC, 10);
+        int partition =
+                exchange.context().checker().placedTopic(TOPIC).orElseThrow().partitionId(0);
+        var answered = new AtomicInteger(exchange.machines().size());
+        standby.loses = message -> message instanceof ToNode.HeadProofQuery question
+                && question.partition() == partition
+                && answered.getAndDecrement() <= 0;
+        assertThat(consumer.fetch().highWatermark()).isEqualTo(10);
+
+        recoverFrom(backups);
+        assertThat(answered).hasNegativeValue();
+        standby.loses = _ -> false;
         publish("new", 2);
 
         assertThat(consumer.read(2)).isEqualTo(values("new", 2));

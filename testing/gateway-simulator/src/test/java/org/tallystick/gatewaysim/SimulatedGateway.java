@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.route.Network.Connection;
@@ -46,6 +47,9 @@ final class SimulatedGateway {
 
     /** From the exchange. */
     boolean isCutOff;
+
+    /** Which of its messages to the exchange are lost. */
+    Predicate<ToNode> loses = _ -> false;
 
     /** That slice is held up in the network. */
     boolean isCutOffByItsNextSlice;
@@ -142,7 +146,7 @@ final class SimulatedGateway {
                     heldUp = () -> connection.send(message);
                     connections.remove(connection);
                     cutOff();
-                } else if (!isHeldUp) {
+                } else if (!isHeldUp && !loses.test(message)) {
                     connection.send(message);
                 }
             }
