@@ -245,10 +245,14 @@ class LostRunsTest {
             assertThat(produceAs(RawKafkaClient.newProducerId(port), other, 0, "shows the recovery"))
                     .isEqualTo(afterARecovery(0));
 
-            assertThat(produceAs(1, topic, 1, "after")).isEqualTo(afterARecovery(1));
+            assertThat(List.of(topic, other))
+                    .as("only group 1 has had a recovery, so only its offsets jump")
+                    .map(name -> gatewayRig.client.topic(name).join().groupOf(0))
+                    .containsExactly(0, 1);
+            assertThat(produceAs(1, topic, 1, "after")).isEqualTo("1");
             assertThat(produceAs(RawKafkaClient.newProducerId(port), topic, 0, "takes its ID"))
-                    .isEqualTo(afterARecovery(2));
-            assertThat(produceAs(1, topic, 2, "under a new run")).isEqualTo(afterARecovery(3));
+                    .isEqualTo("2");
+            assertThat(produceAs(1, topic, 2, "under a new run")).isEqualTo("3");
         }
     }
 
