@@ -23,6 +23,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.RollbackMark;
@@ -50,9 +51,13 @@ class OldFoldersTest {
             sample.tally("proposal approve 3 --authority south-port/authority.key --roster roster.json")
                     .succeeded();
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
-            sample.tally("propose level 2 --authority customs/authority.key --roster roster.json")
-                    .failedSaying("at level %d, and can go only to level %d"
-                            .formatted(sample.runningLevel(), sample.runningLevel() + 1));
+            int running = sample.runningLevel();
+            // It can neither go back, nor skip a level.
+            IntStream.rangeClosed(FormatLevel.SECOND, FormatLevel.LATEST)
+                    .filter(level -> level != running + 1)
+                    .forEach(level -> sample.tally("propose level " + level
+                                    + " --authority customs/authority.key --roster roster.json")
+                            .failedSaying("at level %d, and can go only to level %d".formatted(running, running + 1)));
         });
     }
 
