@@ -7,6 +7,7 @@ export interface Peer {
   address: string;
   isHeard: boolean;
   isVoting: boolean;
+  isSlow: boolean;
   isShunned: boolean;
   offences: number;
   isProvenLiar: boolean;
@@ -63,7 +64,6 @@ export interface Overview {
   halt: string | null;
   isCutOff: boolean;
   noneToSpare: string | null;
-  slowVoters: number;
   governanceHeight: number;
   cases: number;
   members: Peer[];

@@ -5,6 +5,7 @@ import type { Live } from "./live.js";
 export function HealthNotice({ live }: { live: Live }) {
   const { members, quorum, halt, problem, noneToSpare } = live;
   const absent = members.filter((member) => !member.isVoting).map((member) => member.name);
+  const slow = members.filter((member) => member.isSlow).map((member) => member.name);
   const silent = members.filter((member) => !member.isHeard).map((member) => member.name);
   if (halt) return <p class="notice bad">This group is halted. {halt}</p>;
   if (live.isCutOff) {
@@ -21,6 +22,7 @@ export function HealthNotice({ live }: { live: Live }) {
     <p class="notice warn">
       This node is well. {noneToSpare}
       {absent.length > 0 && ` Not voting: ${absent.join(", ")}.`}
+      {slow.length > 0 && ` Voting late: ${slow.join(", ")}.`}
     </p>
   );
 }

@@ -16,6 +16,7 @@ function healthOf(peer: Peer, isSelf: boolean, live: Live): [string, Tone] {
   if (live.halt) return ["heard, but halted", "warn"];
   if (live.isCutOff) return ["heard, without a quorum", "warn"];
   if (isSelf && live.problem) return ["not ready", "warn"];
+  if (peer.isSlow) return ["votes late", "warn"];
   return peer.isShunned ? ["may not lead", "warn"] : ["healthy", "good"];
 }
 
@@ -32,8 +33,9 @@ function Figure(props: { name: string; value: string; note: string; tone?: Tone 
 function Figures({ live }: { live: Live }) {
   const { members, quorum, counters, leadership } = live;
   const voters = members.filter((member) => member.isVoting).length;
+  const prompt = members.filter((member) => member.isVoting && !member.isSlow).length;
   const lacksAQuorum = voters < quorum;
-  const spare = live.noneToSpare ? 0 : voters - live.slowVoters - quorum;
+  const spare = live.noneToSpare ? 0 : prompt - quorum;
   const sum = (seconds: Second[], of: (second: Second) => number) => seconds.reduce((sum, it) => sum + of(it), 0);
   const latest = live.seconds.slice(-3);
   const timed = latest.findLast((second) => second.batchP99Millis !== null);
@@ -47,7 +49,7 @@ function Figures({ live }: { live: Live }) {
         name="Members voting"
         value={`${voters} of ${members.length}`}
         note={lacksAQuorum ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
-        tone={lacksAQuorum || isStopped ? "bad" : voters - live.slowVoters < members.length ? "warn" : "good"}
+        tone={lacksAQuorum || isStopped ? "bad" : prompt < members.length ? "warn" : "good"}
       />
       <Figure
         name="Messages a second"

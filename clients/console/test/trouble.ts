@@ -16,6 +16,20 @@ async function aMissingPartitionIsNotCalledForbidden(page: Page) {
   await sees(page, "does not exist", ".notice");
 }
 
+/** Only a link that drops large packets brings this about on real nodes, so the node's answer is edited on its way. */
+async function aMemberWhoseVotesComeLateIsNamed(page: Page) {
+  await goTo(page, "#/overview");
+  await page.route(/console\/overview/, async (route) => {
+    const json = await (await route.fetch()).json();
+    assert.equal(typeof json.members[1].isSlow, "boolean");
+    json.members[1].isSlow = true;
+    await route.fulfill({ json: { ...json, noneToSpare: "Its group has no member to spare." } });
+  });
+  await sees(page, /Voting late: north-port\./, ".notice.warn");
+  await sees(page, "votes late", '[data-member="north-port"]');
+  await page.unrouteAll({ behavior: "wait" });
+}
+
 async function aFrozenMemberIsNamedAndThisNodeIsNot(page: Page) {
   await goTo(page, "#/overview");
   await please("freeze shipping-line");
@@ -44,6 +58,7 @@ const browser = await launch();
 const page = await open(browser, process.env.CONSOLE!);
 try {
   await aMissingPartitionIsNotCalledForbidden(page);
+  await aMemberWhoseVotesComeLateIsNamed(page);
   await aFrozenMemberIsNamedAndThisNodeIsNot(page);
   await aHaltIsRed(page);
   await theLastTopicsStay(page);

@@ -25,7 +25,7 @@ import org.tallystick.ledger.wire.Standing;
  * @param ledBy by member, how many partitions it leads
  * @param voting by member, whether it is heard and says that it has caught up, remembers its votes, has room and agrees on the time
  * @param hasSteppedDown whether it is shown as catching up only for want of disk speed or CPU
- * @param slowVoters how many of those that say that they vote have stepped down, or trail
+ * @param slow by member, whether it says that it votes, but has stepped down or trails
  * @param hasLinksToSpare whether a quorum of the other voters would all reach each other, whichever member stopped
  * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
@@ -41,7 +41,7 @@ public record ReplicaStatus(
         List<Integer> ledBy,
         List<Boolean> voting,
         boolean hasSteppedDown,
-        int slowVoters,
+        List<Boolean> slow,
         boolean hasLinksToSpare,
         long longestWaitMillis) {
 
@@ -77,9 +77,9 @@ public record ReplicaStatus(
                 Arrays.stream(led).boxed().toList(),
                 voting,
                 peers.hasSteppedDown(gauges.env().self()),
-                (int) IntStream.range(0, led.length)
-                        .filter(member -> voting.get(member) && gauges.isSlow(member))
-                        .count(),
+                IntStream.range(0, led.length)
+                        .mapToObj(member -> voting.get(member) && gauges.isSlow(member))
+                        .toList(),
                 gauges.areLinkedWithOneToSpare(voting),
                 requests.longestWaitMicros() / 1000);
     }
@@ -87,5 +87,10 @@ public record ReplicaStatus(
     /** How many members vote, as far as this replica can tell. */
     public int voters() {
         return Collections.frequency(voting, true);
+    }
+
+    /** How many of those are not to spare. */
+    public int slowVoters() {
+        return Collections.frequency(slow, true);
     }
 }

@@ -113,6 +113,7 @@ class TurnoutTest {
             ReplicaStatus status = host.replica.status();
             assertThat(status.voters()).as("those that say that they vote").isEqualTo(4);
             assertThat(status.slowVoters()).isEqualTo(1);
+            assertThat(status.slow().get(SICK)).isTrue();
             assertThat(status.hasLinksToSpare()).isFalse();
             assertThat(IntStream.range(0, 4).filter(host.replica.gauges()::isTrailing))
                     .containsExactly(SICK);

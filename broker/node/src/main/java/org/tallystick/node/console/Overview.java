@@ -30,7 +30,6 @@ record Overview(
         @Nullable String halt,
         boolean isCutOff,
         @Nullable String noneToSpare,
-        int slowVoters,
         long governanceHeight,
         int cases,
         List<Peer> members,
@@ -44,6 +43,7 @@ record Overview(
             String address,
             boolean isHeard,
             boolean isVoting,
+            boolean isSlow,
             boolean isShunned,
             long offences,
             boolean isProvenLiar) {}
@@ -63,6 +63,7 @@ record Overview(
                         roster.group(seat.groupId()).node(member).peerAddress().toString(),
                         member == seat.member() || status.alive().get(member),
                         status.voting().get(member),
+                        status.slow().get(member),
                         counters.getOrDefault("peers.shunned." + member, 0L) > 0,
                         counters.getOrDefault("peers.messages-rejected." + member, 0L)
                                 + counters.getOrDefault("peers.equivocations." + member, 0L),
@@ -81,7 +82,6 @@ record Overview(
                 healthSampler.whyHalted().orElse(null),
                 status.standing() == Standing.CUT_OFF,
                 healthSampler.whyNoneToSpare(status).orElse(null),
-                status.slowVoters(),
                 status.governanceHeight(),
                 cases,
                 members,

@@ -79,7 +79,7 @@ public final class HealthSampler {
                 Collections.nCopies(members, 0),
                 Collections.nCopies(members, false),
                 false,
-                0,
+                Collections.nCopies(members, false),
                 false,
                 0);
         last = new Sample(

@@ -154,7 +154,7 @@ class HealthSamplerTest {
                 Collections.nCopies(7, 0),
                 IntStream.range(0, 7).mapToObj(member -> member != nonVoter).toList(),
                 false,
-                slowVoters,
+                IntStream.range(0, 7).mapToObj(member -> member < slowVoters).toList(),
                 true,
                 0);
     }
