@@ -218,10 +218,11 @@ final class CredentialCommand {
                 .filter(topic -> catalog.keys().outlastsRevocations(topic, member))
                 .map(Topic::name)
                 .toList();
-        if (!unchanged.isEmpty()) {
+        if (!unchanged.isEmpty() || catalog.keys().hasAnOldSecret(member)) {
             System.err.println(
                     "A revocation does not take back your member's secret, nor any key from before level 4. If the app had one,"
-                            + " a lying member can let it open later messages of " + unchanged.get(0)
+                            + " a lying member can let it open later messages of "
+                            + (unchanged.isEmpty() ? "new encrypted topics" : unchanged.get(0))
                             + (unchanged.size() > 1 ? " and " + (unchanged.size() - 1) + " more" : "")
                             + ". See \"Topics and profiles of earlier releases\" in docs/guides/encryption.md.");
         }

@@ -120,7 +120,7 @@ public final class Catalog implements EndedRows.Decisions {
             }
         }
         levels.end(batch.header());
-        keys.follow();
+        keys.endBatch();
         if (revisedAtHeight == head.height()) {
             revisions.put(revisedAtHeight, head.hash());
         }

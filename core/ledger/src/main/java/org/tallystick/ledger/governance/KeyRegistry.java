@@ -2,9 +2,9 @@ package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,8 +33,8 @@ public final class KeyRegistry {
     /** By its first partition, each encrypted topic that has been placed. */
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
-    /** By member, the height of its last ending. One batch counts once. */
-    private final Map<String, Long> endedAtHeights = new HashMap<>(0);
+    /** The members that have an ending in the batch that is being applied. */
+    private final Set<String> ending = new HashSet<>(0);
 
     /** Replaced before any entry that rests on it. */
     private volatile TopicGrants.Members members;
@@ -119,11 +119,17 @@ public final class KeyRegistry {
 
     /** Some credential of the member has ended, so each chain that its apps may hold goes on to its next key. */
     void onEnding(String member) {
-        long height = catalog.head().height();
-        if (!Objects.equals(endedAtHeights.put(member, height), height)) {
+        ending.add(member);
+    }
+
+    /** One batch takes one step, and only now. An app that it revokes last could otherwise be handed that step's key. */
+    void endBatch() {
+        for (String member : ending) {
             Map<String, Long> endings = members.endings();
             publish(members.announcements(), with(endings, member, endings.getOrDefault(member, 0L) + 1));
         }
+        ending.clear();
+        follow();
     }
 
     /**
@@ -133,17 +139,26 @@ public final class KeyRegistry {
     public boolean outlastsRevocations(Topic topic, String member) {
         List<TopicGrants.Grant> grants = viewOf(topic).grants();
         TopicGrants.Grant last = grants.isEmpty() ? null : grants.get(grants.size() - 1);
-        List<KeyAnnouncement> announced =
-                last == null ? List.of() : last.before().announcementsOf(member);
-        if (last == null || announced.isEmpty() || !last.terms().holders().contains(member)) {
+        return last != null
+                && last.terms().holders().contains(member)
+                && (last.terms().keyId().version() == TopicKeyId.Version.SINGLE
+                        || isOld(last.before().announcementsOf(member)));
+    }
+
+    /** Whether the member's next grants too will be wrapped for a secret that profiles used to hold. */
+    public boolean hasAnOldSecret(String member) {
+        return isOld(announcementsOf(member));
+    }
+
+    /** Whether the last of a present member's announcements is of an authority key from before level 4. */
+    private boolean isOld(List<KeyAnnouncement> announced) {
+        if (announced.isEmpty()) {
             return false;
         }
+        MemberKey key = announced.get(announced.size() - 1).key();
         SeatHistory seats = catalog.roster().seatHistory();
-        int epoch = seats.firstEpochOf(
-                catalog.roster().memberNames().indexOf(member),
-                announced.get(announced.size() - 1).key().authority());
-        return last.terms().keyId().version() == TopicKeyId.Version.SINGLE
-                || catalog.levelAt(seats.startOf(epoch)) < FormatLevel.FOURTH;
+        int epoch = seats.firstEpochOf(catalog.roster().memberNames().indexOf(key.member()), key.authority());
+        return catalog.levelAt(seats.startOf(epoch)) < FormatLevel.FOURTH;
     }
 
     /** True if the log has this key, signed by all these authority keys. */
