@@ -12,6 +12,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Standing;
@@ -171,7 +172,12 @@ final class QueryHandler {
                 }));
     }
 
+    /** P9: a revoked app takes no place in its member's queue, where the others wait for the key that its revocation has brought. */
     void answer(ToNode.KeyRequest request) {
+        if (session.isRevoked()) {
+            session.send(new ToClient.KeyRefused(request.id(), KeyRefusal.FORBIDDEN));
+            return;
+        }
         shard.host.answerWithSecret(
                 session.app,
                 request,

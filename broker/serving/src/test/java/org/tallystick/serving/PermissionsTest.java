@@ -6,10 +6,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.KeyPass;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
@@ -124,6 +126,23 @@ class PermissionsTest {
         assertThat(customs.heightsDelivered(Catalog.GOVERNANCE_PARTITION)).containsExactly(5L);
         assertThat(customs.refusals()).containsExactly(Refusal.FORBIDDEN);
         assertThat(node.submitted).isEmpty();
+    }
+
+    /** P9: its requests would otherwise fill its member's queue, just when all the other apps need the next key. */
+    @Test
+    void aRevokedAppsRequestForAKeyNeverReachesTheKeeper() {
+        FakeClient customs = node.connect(node.customs);
+        var request = new ToNode.GrantQuery(1, node.customs.credential(), KeyPass.NONE, 0, AppSet.of("member-0"));
+        customs.ask(request);
+        node.enact(new Revoke("member-0", "customs", null));
+        node.syncAndRun();
+        customs.ask(request);
+        node.run();
+
+        assertThat(customs.received(ToClient.KeyRefused.class))
+                .extracting(ToClient.KeyRefused::reason)
+                .as("this node's keeper says to all that it lacks the secret")
+                .containsExactly(KeyRefusal.LACKS_SECRET, KeyRefusal.FORBIDDEN);
     }
 
     private void assertAllIsRefused(FakeClient client) {
