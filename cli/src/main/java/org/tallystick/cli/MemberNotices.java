@@ -50,6 +50,11 @@ final class MemberNotices implements MemberListener {
         System.err.println(advice);
     }
 
+    @Override
+    public void onAwaitingKey(String why) {
+        System.err.println(why);
+    }
+
     /** It is saved at once, as it must outlive the members' willingness to show it. */
     @Override
     public void onEvidence(ProvenOffence found) {

@@ -35,6 +35,11 @@ record GuardedListener(MemberListener listener) implements MemberListener {
     }
 
     @Override
+    public void onAwaitingKey(String why) {
+        guard(() -> listener.onAwaitingKey(why), () -> "The listener's onAwaitingKey failed.");
+    }
+
+    @Override
     public void onEvidence(ProvenOffence found) {
         guard(() -> listener.onEvidence(found), () -> "The listener's onEvidence failed.");
     }

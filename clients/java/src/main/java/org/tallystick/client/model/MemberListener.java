@@ -20,6 +20,11 @@ public interface MemberListener {
         System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, advice);
     }
 
+    /** For some seconds no node has handed out a key that a reader needs, and it goes on waiting. Each key is reported once. */
+    default void onAwaitingKey(String why) {
+        System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, why);
+    }
+
     /**
      * Members have signed two histories of a partition, which takes more liars than the exchange tolerates. The client passes
      * the evidence to every member. Save {@link ProvenOffence#toFile} too: it needs none of them.

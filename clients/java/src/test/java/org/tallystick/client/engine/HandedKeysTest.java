@@ -44,6 +44,7 @@ import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.ToClient;
@@ -242,6 +243,42 @@ class HandedKeysTest {
         exchange.await(patient);
         exchange.runUntil(() -> reader.messages.size() == 2);
         assertThat(reader.errors).isEmpty();
+    }
+
+    @Test
+    void aSubscriberThatWaitsForAKeySaysOnceWhichNodesItNeedsAndWhy() {
+        send("first");
+        exchange.nodes.get(0).says =
+                answer -> answer instanceof ToClient.HandedKey handed ? new ToClient.Pong(handed.id()) : answer;
+        exchange.nodes.get(1).hasItsSecret = false;
+        App reader = exchange.appOf(1, "reader");
+        reader.subscriber().seek(new TopicPartition(TOPIC, 0), Start.beginning());
+        exchange.runFor(60_000);
+
+        assertThat(reader.keyWaits)
+                .singleElement()
+                .asString()
+                .contains(TOPIC, "member-0 in group 0 runs an earlier release", "tally keys secret");
+        exchange.nodes.get(1).hasItsSecret = true;
+        exchange.runUntil(() -> reader.messages.size() == 1);
+        assertThat(reader.errors).isEmpty();
+    }
+
+    /** P5: the processes of one app share a folder, and one of them may ask a node that lags. */
+    @Test
+    void aStoredKeyIsNeverReplacedByAnEarlierOne() throws InvalidProofException {
+        App reader = remembering(exchange.appOf(1, "reader"));
+        var behind = new KeyHolder(reader.identity);
+        assertThat(new TopicKeys(topic, exchange.log.catalog, behind).owed()).isNotNull();
+        var early = (ToClient.HandedKey) askForKey(exchange.home(), reader);
+        revoke(1, "stolen");
+        exchange.runFor(120_000);
+        Receipt later = send("later");
+        read(reader, 1);
+
+        behind.take(early, lastGrant().terms(), topic);
+
+        assertThat(keysOf(reader).lacksKeyOf(sealed(later))).isFalse();
     }
 
     @Test

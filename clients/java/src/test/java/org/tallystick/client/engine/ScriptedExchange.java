@@ -111,6 +111,7 @@ public final class ScriptedExchange {
         public final List<ClientException> errors = new ArrayList<>();
         public final List<Gap> gaps = new ArrayList<>();
         public final List<ProvenOffence> cases = new ArrayList<>();
+        public final List<String> keyWaits = new ArrayList<>();
         public int member = -1;
         public long wakeAtMicros;
         public long clockErrorMillis;
@@ -136,6 +137,11 @@ public final class ScriptedExchange {
         @Override
         public void onEvidence(ProvenOffence found) {
             cases.add(found);
+        }
+
+        @Override
+        public void onAwaitingKey(String why) {
+            keyWaits.add(why);
         }
 
         public PublisherEngine publisher() {

@@ -149,15 +149,16 @@ public final class KeyHolder {
             Optional<KeyChain> chain = unwrap(handed.step(), handed.wrapped(), grant, topic);
             InvalidProofException.check(chain.isPresent(), "it hands out a key that the grant does not state");
             Digest name = nameOf(grant, topic);
-            identity.keyring()
-                    .memory()
-                    .store(
-                            name,
-                            new ByteWriter()
-                                    .u16(handed.step())
-                                    .raw(handed.wrapped())
-                                    .toArray());
-            chains.put(name, chain);
+            // Another process of the app may have stored a later one meanwhile.
+            Optional<KeyChain> stored = load(name, grant, topic).filter(its -> its.lastStep() >= handed.step());
+            if (stored.isEmpty()) {
+                byte[] file = new ByteWriter()
+                        .u16(handed.step())
+                        .raw(handed.wrapped())
+                        .toArray();
+                identity.keyring().memory().store(name, file);
+            }
+            chains.put(name, stored.or(() -> chain));
         }
     }
 

@@ -16,7 +16,6 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -92,7 +91,7 @@ public final class KeyErrand {
             return;
         }
         if (answer != null) {
-            reasons.set(place, answer instanceof ToClient.KeyRefused no ? describe(no.reason()) : "is behind");
+            reasons.set(place, describe(answer));
         }
         if (hasHelped) {
             hedge.cancel();
@@ -102,8 +101,12 @@ public final class KeyErrand {
         }
     }
 
-    private static String describe(KeyRefusal reason) {
-        return switch (reason) {
+    /** A node that knows no such request has been sent a ping in its place. */
+    private static String describe(ToClient answer) {
+        if (!(answer instanceof ToClient.KeyRefused refused)) {
+            return answer instanceof ToClient.Pong ? "runs an earlier release, which hands out no keys" : "is behind";
+        }
+        return switch (refused.reason()) {
             case LACKS_SECRET -> LACKS_SECRET;
             case UNKNOWN -> "is behind";
             case FORBIDDEN -> "refuses this app";

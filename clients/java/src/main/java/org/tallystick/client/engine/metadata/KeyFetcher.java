@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
@@ -18,6 +19,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicGrants;
+import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -28,6 +30,11 @@ final class KeyFetcher {
     private final Supplier<TopicKeys> keys;
     private final Runnable onHanded;
     private CompletableFuture<Void> errand = CompletableFuture.completedFuture(null);
+
+    /** The key that was last asked for in vain, and when to report that. */
+    private @Nullable TopicKeyId awaited;
+
+    private long reportAtMicros;
 
     KeyFetcher(Scheduler scheduler, TopicDirectory topics, Supplier<TopicKeys> keys, Runnable onHanded) {
         this.scheduler = scheduler;
@@ -62,12 +69,27 @@ final class KeyFetcher {
                 if (error != null && (error.failure() != Failure.UNAVAILABLE || scheduler.now() >= deadlineMicros)) {
                     then.accept(error);
                 } else {
+                    if (error != null) {
+                        reportALongWait(error);
+                    }
                     long next = Math.min(2 * pauseMicros, SLOW_RETRY_MICROS);
                     scheduler
                             .alarm(() -> persist(isWanted, deadlineMicros, then, next))
                             .setIn(error == null ? 0 : scheduler.jittered(pauseMicros));
                 }
             });
+        }
+    }
+
+    /** A subscriber waits without a deadline, and the exchange may look well meanwhile. */
+    private void reportALongWait(ClientException error) {
+        TopicGrants.Grant owed = keys.get().owed();
+        if (owed != null && !owed.presentKey().equals(awaited)) {
+            awaited = owed.presentKey();
+            reportAtMicros = scheduler.now() + CONFIRMATION_MICROS;
+        } else if (owed != null && scheduler.now() >= reportAtMicros) {
+            reportAtMicros = Scheduler.NEVER;
+            topics.routeTo(GroupTree.ROOT).onAwaitingKey(String.valueOf(error.getMessage()));
         }
     }
 

@@ -264,6 +264,10 @@ public final class Route {
                                 + ". If those are up, see that it may connect to their client ports.");
     }
 
+    public void onAwaitingKey(String why) {
+        scheduler.later(() -> routes.listener.onAwaitingKey(why));
+    }
+
     void onOtherRelease(int member, String reason) {
         if (otherReleases.add(member, trusted.memberName(member), reason)) {
             String advice = adviceWithoutAQuorum();
