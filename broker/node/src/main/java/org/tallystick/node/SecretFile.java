@@ -21,7 +21,7 @@ final class SecretFile implements Supplier<NodeSecrets> {
     private static final Logger LOG = LoggerFactory.getLogger(SecretFile.class);
 
     private final Path file;
-    private byte[] lastRead = {};
+    private byte @Nullable [] lastRead;
     private String lastProblem = "";
     private char @Nullable [] passphrase;
     private NodeSecrets secrets = NodeSecrets.NONE;

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -25,6 +26,7 @@ public record NodeSecrets(List<VerifyingKey> authorities, List<MemberSecret> sec
     private static final String SECRETS = "memberSecrets";
     private static final String ENCRYPTED = "encryptedMemberSecrets";
     private static final String AUTHORITIES = "authorities";
+    private static final String GRANTING = "grantingKeys";
 
     public NodeSecrets {
         authorities = List.copyOf(authorities);
@@ -50,13 +52,17 @@ public record NodeSecrets(List<VerifyingKey> authorities, List<MemberSecret> sec
             List<VerifyingKey> authorities =
                     in.sections(AUTHORITIES, one -> new VerifyingKey(one.hex("key", VerifyingKey.BYTES)));
             int bytes = authorities.size() * KeyWrapping.KEY_BYTES;
-            return new NodeSecrets(
+            var read = new NodeSecrets(
                     authorities,
                     MemberSecret.split(
                             KeyEncryption.isUsedIn(in)
                                     ? KeyEncryption.open(in, ENCRYPTED, bytes, passphrase)
                                     : in.hex(SECRETS, bytes)),
                     TopicKeyring.parseTrusted(in));
+            if (!in.text(GRANTING).equals(read.grantingKeys())) {
+                throw in.wrong(GRANTING, "does not match the secrets, so the file is damaged");
+            }
+            return read;
         });
     }
 
@@ -68,7 +74,15 @@ public record NodeSecrets(List<VerifyingKey> authorities, List<MemberSecret> sec
                 : KeyEncryption.encrypt(joined, ENCRYPTED, passphrase);
         authorities.forEach(
                 key -> json.withArrayProperty(AUTHORITIES).addObject().put("key", key.toString()));
+        json.put(GRANTING, grantingKeys());
         JsonFile.writeSecret(file, TopicKeyring.addTrusted(json, trustedAuthorities));
+    }
+
+    /** Any 32 bytes would pass for a secret, so the file also has the public keys that follow from them. */
+    private String grantingKeys() {
+        return secrets.stream()
+                .map(secret -> secret.granting().verifyingKey().toString())
+                .collect(Collectors.joining());
     }
 
     static boolean isIn(ObjectNode json) {

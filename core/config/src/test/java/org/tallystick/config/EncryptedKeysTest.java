@@ -10,9 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 
 class EncryptedKeysTest {
@@ -36,6 +39,37 @@ class EncryptedKeysTest {
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("does not open with this passphrase")
                 .hasMessageNotContaining("battery");
+    }
+
+    /** A node would otherwise give up its good secret for it, and `tally doctor` would call all well. */
+    @Test
+    void aMembersSecretWithOneWrongDigitIsRefused(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve(NodeSecrets.FILE_NAME);
+        NodeSecrets.of(new Digest(1, 2, 3, 4), List.of(keys.signing()), Set.of())
+                .write(file, null);
+        byte[] secret =
+                MemberSecret.join(NodeSecrets.read(file, () -> PASSPHRASE).secrets());
+        String right = HexFormat.of().formatHex(secret);
+        secret[7] ^= 1;
+        Files.writeString(
+                file, Files.readString(file).replace(right, HexFormat.of().formatHex(secret)));
+
+        assertThatThrownBy(() -> NodeSecrets.read(file, () -> PASSPHRASE))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void aMembersSecretOpensUnderAPassphraseThatItWasGivenLater(@TempDir Path folder) {
+        Path file = folder.resolve(NodeSecrets.FILE_NAME);
+        NodeSecrets written = NodeSecrets.of(new Digest(1, 2, 3, 4), List.of(keys.signing()), Set.of());
+        written.write(file, null);
+        KeyFile.protect(file, () -> PASSPHRASE);
+
+        assertThat(MemberSecret.join(NodeSecrets.read(file, () -> PASSPHRASE).secrets()))
+                .isEqualTo(MemberSecret.join(written.secrets()));
+        assertThatThrownBy(() -> NodeSecrets.read(file, "battery staple"::toCharArray))
+                .hasMessageContaining("does not open with this passphrase");
     }
 
     /** NEW-OPERATOR-21. */
