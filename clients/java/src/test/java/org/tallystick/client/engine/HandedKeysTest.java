@@ -47,6 +47,7 @@ import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.KeyRefusal;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -264,6 +265,22 @@ class HandedKeysTest {
         assertThat(reader.errors).isEmpty();
     }
 
+    @Test
+    void aWaitingSubscriberGoesOnOnceTheOwnerListsAMemberWhoseNodeIsUp() {
+        send("first");
+        exchange.nodes.subList(0, 2).forEach(ScriptedNode::crashes);
+        App reader = exchange.appOf(1, "reader");
+        reader.subscriber().seek(new TopicPartition(TOPIC, 0), Start.beginning());
+        exchange.runFor(30_000);
+        assertThat(reader.messages).isEmpty();
+
+        setReaders(AppSet.of("member-0", "member-1", "member-2"));
+        exchange.runFor(30_000);
+
+        assertThat(reader.texts()).containsExactly("first");
+        assertThat(reader.errors).isEmpty();
+    }
+
     /** P5: the processes of one app share a folder, and one of them may ask a node that lags. */
     @Test
     void aStoredKeyIsNeverReplacedByAnEarlierOne() throws InvalidProofException {
@@ -324,6 +341,27 @@ class HandedKeysTest {
     void aResendAfterRevocationsGetsTheOriginalReceipt(int revocations) {
         Receipt original = send("once");
         IntStream.range(0, revocations).forEach(number -> revoke(1, "stolen-" + number));
+        PublisherEngine restarted =
+                exchange.secondProcessOf(desk, ClientOptions.DEFAULT).publisher();
+
+        assertThat(exchange.await(restarted.send(text("once").withSequence(0))).record())
+                .isEqualTo(original.record());
+        assertThat(exchange.failureOf(restarted.send(text("other").withSequence(0)))
+                        .failure())
+                .isEqualTo(Failure.SEQUENCE_CONFLICT);
+    }
+
+    /** An owner that lists none of its own apps has such publishers. A gateway finds a producer's earlier batches by conflicts. */
+    @Test
+    void anAppThatMayNotReadTellsAResendFromAConflictAfterManyRevocations() {
+        Receipt original = send("once");
+        IntStream.range(0, 20).forEach(number -> revoke(1, "stolen-" + number));
+        for (ScriptedNode node : exchange.nodes) {
+            node.says = answer ->
+                    answer instanceof ToClient.Fetched fetched && fetched.partition() != Catalog.GOVERNANCE_PARTITION
+                            ? new ToClient.Failed(fetched.id(), fetched.partition(), QueryError.FORBIDDEN)
+                            : answer;
+        }
         PublisherEngine restarted =
                 exchange.secondProcessOf(desk, ClientOptions.DEFAULT).publisher();
 

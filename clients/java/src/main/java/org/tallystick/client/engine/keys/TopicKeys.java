@@ -28,6 +28,14 @@ public final class TopicKeys implements RecordSealer {
     /** A resend is compared under so many of each grant's last keys. Any other must be {@linkplain #recall recalled}. */
     private static final int RECENT_STEPS = 8;
 
+    /** What {@link #match} tries. It outlives each state of the log, since an application may compare a conflict's evidence later. */
+    private static final class Recalled {
+        final Set<TopicKeyId> ids = new CopyOnWriteArraySet<>();
+        volatile int steps = RECENT_STEPS;
+    }
+
+    private record Recent(int steps, List<TopicKey> keys) {}
+
     public final TopicGrants view;
 
     private final Topic topic;
@@ -37,12 +45,12 @@ public final class TopicKeys implements RecordSealer {
     private final List<TopicGrants.Grant> grants;
 
     private final OpenedGrants opened;
-    private final Set<TopicKeyId> recalled;
+    private final Recalled recalled;
     private final @Nullable HmacKey partitioner;
     private final @Nullable TopicKey latest;
     private final TopicGrants.@Nullable Grant owed;
     private final @Nullable String objection;
-    private volatile @Nullable List<TopicKey> recent;
+    private volatile Recent recent = new Recent(0, List.of());
     private List<Placement> orderedPlacements = List.of();
     private @Nullable PartitionOrder order;
 
@@ -52,10 +60,10 @@ public final class TopicKeys implements RecordSealer {
     }
 
     public TopicKeys(TopicGrants view, KeyHolder holder) {
-        this(view, holder, new CopyOnWriteArraySet<>());
+        this(view, holder, new Recalled());
     }
 
-    private TopicKeys(TopicGrants view, KeyHolder holder, Set<TopicKeyId> recalled) {
+    private TopicKeys(TopicGrants view, KeyHolder holder, Recalled recalled) {
         this.view = view;
         this.holder = holder;
         this.recalled = recalled;
@@ -227,7 +235,7 @@ public final class TopicKeys implements RecordSealer {
     @Override
     public byte @Nullable [] match(RecordOrigin origin, byte[] plain, Digest hash) {
         byte[] record = latest == null ? null : latest.match(origin, plain, hash);
-        for (TopicKeyId id : recalled) {
+        for (TopicKeyId id : recalled.ids) {
             TopicKey key = record == null ? key(id) : null;
             record = key == null ? record : key.match(origin, plain, hash);
         }
@@ -241,31 +249,38 @@ public final class TopicKeys implements RecordSealer {
     }
 
     private List<TopicKey> recentKeys() {
-        List<TopicKey> keys = recent;
-        if (keys == null) {
-            keys = grants.stream()
+        Recent known = recent;
+        int steps = recalled.steps;
+        if (known.steps != steps) {
+            List<TopicKey> keys = grants.stream()
                     .map(TopicGrants.Grant::presentKey)
-                    .flatMap(last -> IntStream.range(0, Math.min(RECENT_STEPS, last.step() + 1))
+                    .flatMap(last -> IntStream.range(0, Math.min(steps, last.step() + 1))
                             .mapToObj(back -> last.at(last.step() - back)))
                     .flatMap(id -> Stream.ofNullable(key(id)))
                     .toList();
-            recent = keys;
+            known = new Recent(steps, keys);
+            recent = known;
         }
-        return keys;
+        return known.keys;
     }
 
     /** Whether a message may be sealed under a key that {@link #match} does not try: an old step, or one that a recovery has lost. */
     public boolean mayOverlookAKey() {
         return view.members().recovery() > 0
                 || grants.size() < view.grants().size()
-                || grants.stream().anyMatch(grant -> grant.step() >= RECENT_STEPS);
+                || grants.stream().anyMatch(grant -> grant.step() >= recalled.steps);
+    }
+
+    /** Has {@link #match} try every step, for an app that may not fetch the records. A mismatch then costs one sealing for each. */
+    public void recallEveryStep() {
+        recalled.steps = Integer.MAX_VALUE;
     }
 
     /** Has {@link #match} try that key too. Returns false if the app cannot derive it. */
     public boolean recall(TopicKeyId id) {
         boolean isAtHand = key(id) != null;
         if (isAtHand) {
-            recalled.add(id);
+            recalled.ids.add(id);
         }
         return isAtHand;
     }

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.metadata;
 
 import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class KeyFetcher {
     private final TopicDirectory topics;
     private final Supplier<TopicKeys> keys;
     private final Runnable onHanded;
+    private final Runnable readTheLog;
     private CompletableFuture<Void> errand = CompletableFuture.completedFuture(null);
 
     /** The key that was last asked for in vain, and when to report that. */
@@ -36,7 +38,14 @@ final class KeyFetcher {
 
     private long reportAtMicros;
 
-    KeyFetcher(Scheduler scheduler, TopicDirectory topics, Supplier<TopicKeys> keys, Runnable onHanded) {
+    /** @param readTheLog is run while no node helps, since the owner may have listed further members */
+    KeyFetcher(
+            Scheduler scheduler,
+            TopicDirectory topics,
+            Supplier<TopicKeys> keys,
+            Runnable onHanded,
+            Runnable readTheLog) {
+        this.readTheLog = readTheLog;
         this.scheduler = scheduler;
         this.topics = topics;
         this.keys = keys;
@@ -71,6 +80,9 @@ final class KeyFetcher {
                 } else {
                     if (error != null) {
                         reportALongWait(error);
+                        if (pauseMicros >= RETRY_MICROS) {
+                            readTheLog.run();
+                        }
                     }
                     long next = Math.min(2 * pauseMicros, SLOW_RETRY_MICROS);
                     scheduler

@@ -35,6 +35,7 @@ public final class KeyWatch {
     private long readHeight;
     private int readRecovery;
     private boolean isLost;
+    private boolean isReadingOn;
 
     /** When the last reading began that a quorum of group 0 has confirmed. */
     private long confirmedAtMicros = LONG_AGO;
@@ -47,7 +48,7 @@ public final class KeyWatch {
         this.topic = topic;
         this.keys = new TopicKeys(topic, catalog, topics.keyHolder);
         this.lease = new KeyLease(scheduler, topics, topic, this);
-        this.fetcher = new KeyFetcher(scheduler, topics, this::keys, () -> keys = keys.renewed());
+        this.fetcher = new KeyFetcher(scheduler, topics, this::keys, () -> keys = keys.renewed(), this::readOn);
         learn(catalog);
         fetchAhead();
     }
@@ -56,6 +57,19 @@ public final class KeyWatch {
     private void fetchAhead() {
         if (keys.owed() != null) {
             fetcher.tryOnce(error -> {});
+        }
+    }
+
+    private void readOn() {
+        if (!isReadingOn) {
+            isReadingOn = true;
+            topics.governance.readAll(
+                    Assurance.BEST_EFFORT,
+                    (catalog, isConfirmed) -> {
+                        isReadingOn = false;
+                        learn(topics.governance);
+                    },
+                    error -> isReadingOn = false);
         }
     }
 

@@ -32,7 +32,8 @@ final class LostKeys {
                         .findFirst()
                         .ifPresent(records -> (recallsAll(records, watch) ? ifAtHand : ifNot).run());
             } else if (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN) {
-                ifNot.run();
+                watch.keys().recallEveryStep();
+                (watch.keys().mayOverlookAKey() ? ifNot : ifAtHand).run();
             }
         });
     }
