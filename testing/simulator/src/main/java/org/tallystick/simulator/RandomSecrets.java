@@ -45,6 +45,8 @@ final class RandomSecrets {
     private final List<PublisherApp> publishers = new ArrayList<>();
     private @Nullable Topic topic;
     private boolean isChanging;
+    private boolean needsEnoughReaders;
+    private boolean hasEnoughReaders;
     private int messages;
     private int revocations;
 
@@ -174,13 +176,23 @@ final class RandomSecrets {
         }
     }
 
-    /** More than can lie, since an app needs the node of one honest reader for each new key. */
+    /** An app needs one reader's node for each new key. So progress is owed only once the list has more members than can fail. */
+    void listEnoughReaders() {
+        needsEnoughReaders = true;
+        if (!hasEnoughReaders) {
+            restateReaders();
+        }
+    }
+
+    /** In the storm they may all be down, or lie. */
     private AppSet drawReaders() {
         var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
-        readers.addAll(dice.someOf(founders.members(), 0.3));
-        while (readers.size() <= founders.roster().group(0).maxFaulty()) {
+        readers.addAll(dice.someOf(founders.members(), dice.oneOf(List.of(0.0, 0.5))));
+        int maxFaulty = founders.roster().group(0).maxFaulty();
+        while (needsEnoughReaders && readers.size() <= maxFaulty) {
             readers.add(dice.nextInt(founders.size()));
         }
+        hasEnoughReaders = readers.size() > maxFaulty;
         return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
     }
 

@@ -194,6 +194,7 @@ public final class Simulation {
             return;
         }
         awaitingVoters.forEach(StandingAudit::begin);
+        withSecrets(RandomSecrets::listEnoughReaders);
         if (dice.nextBoolean()) {
             groups.forEach(this::leaveABareQuorum);
         }
