@@ -5,7 +5,7 @@ The gateway guessed by host, client ID and time, which left [GW-805](bugs/bug-gw
 
 ## The choice
 
-1. **`FindCoordinator` names a group, and clients send it on a connection on which they read.** Before a member is told of no offset, it is answered `NOT_COORDINATOR` until as many connections have asked the holder as members have been refused (`NamingRound`). A standby hangs up at a connection's third such question in a row.
+1. **`FindCoordinator` names a group, and clients send it on a connection on which they read.** Before a member is told of no offset, it is answered `NOT_COORDINATOR` until as many connections have asked the holder as members have been refused (`NamingRound`). A standby hangs up after such a question, or after the second in a row if the client could be kafkajs.
 2. **An end is stored when that connection looks it up, and given only once a present member has fetched from an end.** The proof is a note with the hash of that member's ID, so it holds at the next gateway for as long as the member does.
 3. **Without that proof the member is told of no offset.** If it begins lower, the stored end is dropped. If it begins at a later end, its fetches and commits are refused, its generation ends, and it is given the stored one (`Beginnings`).
 
@@ -25,11 +25,13 @@ A probe with two gateways and five clients counted the consumers whose connectio
 | Doubt the end whenever a new member joins | Each scaling up would cost a second rebalance, and clients that drop their ID when dismissed would be dismissed for ever. Not built. |
 
 On real processes, Java's client, librdkafka, kafka-python, aiokafka and kafkajs each ran three groups of two members that never commit: with `latest`, with `earliest`, and changing from the one to the other.
-A stranger read from the start, each of two gateways was killed, and then all consumers were replaced while both were down. All 15 groups got just what they should, with one group of nodes and with two. On the previous release four were wrong: three that had changed to `earliest` missed their backlog, and kafkajs's with `latest` got none of the records from before its replacement. Each figure is of one run.
+A stranger read from the start, each of two gateways was killed, and then all consumers were replaced while both were down. In the end all 15 groups got just what they should, with one group of nodes and with two. On the previous release, with an earlier form of the script, four were wrong: three that had changed to `earliest` missed their backlog, and kafkajs's with `latest` got none of the records from before its replacement. Each figure is of one run.
 
 ## What went wrong on the way
 
-- **The standby at first hung up after every such question.** `SearchForTheCoordinatorTest` failed, because kafkajs uses that connection for its group too. At the second question, librdkafka logged a misleading hint about its security settings at an ordinary start.
+- **The standby at first hung up after every such question.** `SearchForTheCoordinatorTest` failed, because kafkajs uses that connection for its group too.
+- **Then it hung up only at the third,** because librdkafka logs a misleading hint about its security settings when a young connection ends. But librdkafka asks once a second at most, and doubles its pause at each refusal. Of 24 members, 10 took over 15 s to begin. With a hang-up at once, and a wait of up to a second before each further refusal, the slowest took 9 s and most under 4. The two changes were not measured apart.
+- **Python's clients drop their IDs when they are sent back.** Their run then seemed to end, and they were doubted and sent back for ever. Two runs passed by luck, as no record had come to the partition that had an end. A group now stays known until its next assignment, and the script publishes to every partition.
 - **kafkajs joins again when it is refused,** which would never end. It is not refused, since it has named its group on the connection on which it joined. Its look-up there counts as its start.
 - **Java's client is now shown a broker for each group of nodes,** and so reads on several connections, of which one names the group. A connection that has named a group is therefore shown one broker. The refusal closes the member's connection, which makes it ask for the brokers again, and only a later question counts (`GroupOfAConnection`).
 - **A question to the members before each first join changed the order of joins,** which `ManyConsumersTest` noticed. Joins now share that question, and keep their turns.
@@ -41,7 +43,7 @@ A member's ID now ends in the count of recoveries at which its group's run began
 
 ## Costs and limits
 
-- A member without an offset takes a few more round trips, and logs that it has lost its coordinator. If it is closed just then, it does not leave its group, which `GroupUpkeepTest` showed. A replaced one with `latest` takes one more rebalance.
+- A member without an offset takes one to several seconds longer to begin if there is a standby, and logs that it has lost its coordinator. If it is closed just then, it does not leave its group, which `GroupUpkeepTest` showed. A replaced one with `latest` takes one more rebalance, which for Python's clients lasts a session.
 - A group that was stopped during a recovery, and has lost all its commits, looks new. So does one whose gateway, claim and member IDs were all lost. Its own setting then decides, and the gateway logs a warning.
 - A client that fetches where it never asks for the coordinator is treated as Kafka treats it. By reading, franz-go is one, and was so before.
 - Members are counted, since nothing ties such a question to one of them. A tool that names the group in the same moment can stand in for a member, whose start is then not seen.

@@ -14,9 +14,6 @@ final class GroupOfAConnection {
     /** The first may have been under way while the answer about the brokers was. */
     private static final int QUESTIONS_AFTER_ONE_BROKER = 2;
 
-    /** librdkafka often asks twice as it starts. */
-    private static final int MAX_REFERRALS = 3;
-
     private final long connection;
     private @Nullable String group;
     private int referrals;
@@ -35,9 +32,9 @@ final class GroupOfAConnection {
         group = keys.size() == 1 && find.data().keyType() == CoordinatorType.GROUP.id() ? keys.getFirst() : null;
     }
 
-    /** Whether it has only ever come back with that question. P8: kafkajs, which stops if it is hung up on there, sends others in between. */
-    boolean isReferredTooOften() {
-        return ++referrals >= MAX_REFERRALS;
+    /** P8: kafkajs stops if it is hung up on at that question. Unlike the others without a name, it sends further requests between two. */
+    boolean isToBeHungUpOn(ClientSoftware software) {
+        return ++referrals > 1 || software != ClientSoftware.UNNAMED;
     }
 
     void onOtherRequest(AbstractRequest request) {

@@ -218,7 +218,7 @@ final class RequestRouter implements RequestHandler {
         };
     }
 
-    /** A standby hangs up on a client that keeps asking here, so that its next question goes on the connection on which it reads. */
+    /** A standby hangs up on a client that asks here, so that its next question goes on the connection on which it reads. */
     private void noteGroupOf(FindCoordinatorRequest find, ClientSoftware software) {
         group.onQuestion(find);
         ReadingConnection reading = group.asAReader(software, hasJoined);
@@ -226,7 +226,7 @@ final class RequestRouter implements RequestHandler {
             return;
         }
         if (shared.claim.standsBy()) {
-            if (shared.claim.knowsItsHolder() && group.isReferredTooOften()) {
+            if (shared.claim.knowsItsHolder() && group.isToBeHungUpOn(software)) {
                 inflow.hangUp();
             }
         } else if (!shared.app.isSeveralBrokersTo(software) || group.isItsClientsOnlyOne()) {

@@ -123,6 +123,17 @@ class GroupStartsTest extends GatewayStory {
     }
 
     @Test
+    void aSuccessorThatDropsItsIdWhenItIsSentBackIsSentBackOnlyOnce() {
+        start();
+        toldOfNone("billing").beginAt(END);
+        restartAndPublish();
+
+        assertThat(toldOfNone("billing").beginAt(END)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        assertThat(new ScriptedMember(this, "billing", gateway).resume()).isEqualTo(2);
+    }
+
+    @Test
     void aSuccessorCannotCommitTheLaterEndBeforeItsFirstFetch() {
         start();
         toldOfNone("billing").beginAt(END);

@@ -42,6 +42,9 @@ import org.tallystick.ledger.governance.Topic;
  * <p>Any thread may call the public methods, and only the coordinator's the others.
  */
 public final class FirstReads {
+    private static final long LOOK_MILLIS = 100;
+    private static final int LOOKS = 10;
+
     /** Some clients repeat a refused fetch at once. */
     private static final long WITHHOLD_MILLIS = 250;
 
@@ -63,6 +66,9 @@ public final class FirstReads {
 
     /** The groups whose present run is known to begin at the end. */
     private final Set<String> latest = new HashSet<>();
+
+    /** Those of them that have been sent back, and have yet to be assigned again. Python's clients drop their IDs then, and are still known. */
+    private final Set<String> sentBack = new HashSet<>();
 
     private final UnstoredNotes unstored = new UnstoredNotes();
 
@@ -97,11 +103,27 @@ public final class FirstReads {
                 .thenComposeAsync(
                         resumed -> {
                             unstored.add(new ClientName(caller.host(), caller.clientId()), resumed.unstored());
-                            return beginsAtTheEnd(group, resumed)
+                            return awaitNaming(
+                                            group, partitions, caller.software().repeatsLookUps() ? 0 : LOOKS)
+                                    .thenComposeAsync(_ -> beginsAtTheEnd(group, resumed), thread)
                                     .thenApplyAsync(
                                             isKnown -> tell(group, partitions, caller, resumed, isKnown), thread);
                         },
                         thread);
+    }
+
+    /** librdkafka asks for a coordinator at most once a second, and takes twice as long to come back after each refusal. */
+    private CompletableFuture<Void> awaitNaming(String name, List<TopicPartition> partitions, int looks) {
+        ConsumerGroup group = groups.apply(name);
+        if (looks == 0
+                || group.ownersOf(partitions).values().stream()
+                        .noneMatch(owner -> group.naming.wouldRefuseAgain(owner.id))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.completedFuture(looks - 1)
+                .thenComposeAsync(
+                        left -> awaitNaming(name, partitions, left),
+                        CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, thread));
     }
 
     private CompletableFuture<Boolean> beginsAtTheEnd(String group, Resumed resumed) {
@@ -156,6 +178,9 @@ public final class FirstReads {
 
     void onAssigned(String group, int generation) {
         beginnings.onAssigned(group, generation);
+        if (generation == groups.apply(group).generation()) {
+            sentBack.remove(group);
+        }
     }
 
     /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */
@@ -289,6 +314,7 @@ public final class FirstReads {
             store.clear(group, unusedEnds);
         }
         if (begun.stream().anyMatch(Beginning::skips)) {
+            sentBack.add(group);
             endGeneration.accept(group);
         }
     }
@@ -308,6 +334,10 @@ public final class FirstReads {
     void onRunEnded(String group, boolean hasBeenFailed) {
         noteLapse(false);
         beginnings.forget(group);
+        if (sentBack.contains(group)) {
+            mayHaveAbandonedRuns = true;
+            return;
+        }
         latest.remove(group);
         if (hasBeenFailed) {
             mayHaveAbandonedRuns = true;
@@ -349,6 +379,8 @@ public final class FirstReads {
                 && GroupCoordinator.now() > Math.max(lapsedAtMillis + RETURN_MILLIS, returnsUntilMillis)) {
             mayHaveAbandonedRuns = false;
             origins.keepOnly(running);
+            latest.retainAll(running);
+            sentBack.retainAll(running);
             var _ = store.endRunsExceptOf(running)
                     .whenCompleteAsync((_, error) -> mayHaveAbandonedRuns |= error != null, thread);
         }
