@@ -17,6 +17,7 @@ final class GroupOfAConnection {
     private final long connection;
     private @Nullable String group;
     private int referrals;
+    private boolean hasAskedForBrokers;
 
     /** Since it was shown each gateway as one broker. Negative if it has not been. */
     private int questions = -1;
@@ -32,12 +33,17 @@ final class GroupOfAConnection {
         group = keys.size() == 1 && find.data().keyType() == CoordinatorType.GROUP.id() ? keys.getFirst() : null;
     }
 
-    /** P8: kafkajs stops if it is hung up on at that question. Unlike the others without a name, it sends further requests between two. */
+    /**
+     * P8: kafkajs stops if it is hung up on at that question. Unlike the others without a name, it sends further requests between two. kcat
+     * stops if it loses the only broker that it knows.
+     */
     boolean isToBeHungUpOn(ClientSoftware software) {
-        return ++referrals > 1 || software != ClientSoftware.UNNAMED;
+        return ++referrals > 1
+                || (software != ClientSoftware.UNNAMED && (hasAskedForBrokers || software == ClientSoftware.JAVA));
     }
 
     void onOtherRequest(AbstractRequest request) {
+        hasAskedForBrokers |= request instanceof MetadataRequest;
         referrals = request instanceof MetadataRequest ? referrals : 0;
     }
 

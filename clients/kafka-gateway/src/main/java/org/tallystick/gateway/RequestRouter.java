@@ -227,11 +227,24 @@ final class RequestRouter implements RequestHandler {
         }
         if (shared.claim.standsBy()) {
             if (shared.claim.knowsItsHolder() && group.isToBeHungUpOn(software)) {
-                inflow.hangUp();
+                hangUpForTheHolder(software);
             }
         } else if (!shared.app.isSeveralBrokersTo(software) || group.isItsClientsOnlyOne()) {
             shared.coordinator.firstReads().onNamed(reading);
         }
+    }
+
+    /** P8: kcat stops once all its brokers are down, and asks for a coordinator just when the holder has died. */
+    private void hangUpForTheHolder(ClientSoftware software) {
+        if (software != ClientSoftware.LIBRDKAFKA) {
+            inflow.hangUp();
+            return;
+        }
+        var _ = peers.whenProbedAgain().thenCompose(_ -> shared.claim.locate()).thenAccept(holder -> {
+            if (shared.claim.standsBy() && peers.isServing(holder)) {
+                inflow.hangUp();
+            }
+        });
     }
 
     @Override
