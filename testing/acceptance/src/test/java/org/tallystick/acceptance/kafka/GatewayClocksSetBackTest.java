@@ -73,10 +73,18 @@ class GatewayClocksSetBackTest {
     @Test
     void soDoesOneWhoseAppMayNotReadTheTopic() throws Exception {
         String topic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
-        dateABatchAhead(topic);
+        String untouched = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
+        // A made-up ID shows no date, so its batch could be a very late retry, which cannot be looked for there.
+        long producerId = RawKafkaClient.newProducerId(gatewayRig.port);
+        try (var producer = gatewayRig.producer(IMPATIENT)) {
+            send(producer, gatewayRig.topic(1), "before");
+            dateABatchAhead(topic);
 
-        assertThat(produce(topic, 0, "after")).isEqualTo("REQUEST_TIMED_OUT");
-        assertThat(produce(topic, 0, "after")).isEqualTo("1");
+            assertThat(produce(topic, producerId, 0, "after")).isEqualTo("REQUEST_TIMED_OUT");
+            assertThat(produce(topic, producerId, 0, "after")).isEqualTo("1");
+            send(producer, topic, "its first there");
+            send(producer, untouched, "its first there");
+        }
     }
 
     /** IDs that are dated ahead do not expire, so a new one at each renewal would use up the member's rows. */
@@ -107,8 +115,12 @@ class GatewayClocksSetBackTest {
     }
 
     private static String produce(String topic, int sequence, String text) throws IOException {
+        return produce(topic, 7, sequence, text);
+    }
+
+    private static String produce(String topic, long producerId, int sequence, String text) throws IOException {
         try (var client = new RawKafkaClient(gatewayRig.port)) {
-            return client.produce(topic, RawKafkaClient.records(Compression.NONE, 7, 0, sequence, text));
+            return client.produce(topic, RawKafkaClient.records(Compression.NONE, producerId, 0, sequence, text));
         }
     }
 
