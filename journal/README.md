@@ -315,3 +315,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-sessions-through-outages](testing-sessions-through-outages.md) | The fixes of groups and positions up to 9245613a2, with four finds. |
 | [testing-marks-of-plain-records](testing-marks-of-plain-records.md) | A short test of two fixes of the gateway at a62d6847c, with one find. |
 | [testing-marks-and-turnout](testing-marks-and-turnout.md) | The fixes of the node, of level 4 and of the console at ffc199268, with three finds, and second checks of changed tests. |
+| [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |

@@ -258,6 +258,25 @@ class OffsetsAfterALossTest extends GatewayStory {
         assertThat(Errors.forCode(new Consumer(TOPIC, 4).fetch().errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
+    /** Nothing shows where a loss began once that is trimmed, so the partition's first offset passes for one that was kept. */
+    @Test
+    void aLostOffsetIsOutOfRangeOnceRecordsThatFollowTheJumpHaveExpired() {
+        start(Duration.ofMinutes(2));
+        recoverFrom(publishFiveAndFiveToLose());
+        publish("expired", 3);
+        pass(Duration.ofMinutes(20));
+        exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+        pass(Duration.ofSeconds(5));
+        publish("new", 4);
+
+        assertThat(List.of(7L, 9L, 10L))
+                .map(lost -> Errors.forCode(new Consumer(TOPIC, lost).fetch().errorCode()))
+                .containsOnly(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(new Consumer(TOPIC, 8).read(4)).isEqualTo(values("new", 4));
+        commit("billing", 10);
+        assertThat(committed("billing")).isEqualTo(FIRST + 8);
+    }
+
     @Test
     void aCommitOfALostOffsetGoesOnWhereTheLossBeginsThoughOthersHaveReadPastIt() {
         start();
