@@ -86,7 +86,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
 | [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Amended by [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) |
-| [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) | Apps hold no lasting secret. The readers' nodes hand out a chain of keys, which each revocation moves on. | Holds |
+| [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) | Apps hold no lasting secret. The readers' nodes hand out a chain of keys, which each revocation moves on. | Amended by [handed-keys-under-attack](handed-keys-under-attack.md) |
+| [handed-keys-under-attack](handed-keys-under-attack.md) | A step counts from its batch's end, a waiting reader says why and reads on, and a publisher that may not read tries every step. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |

@@ -334,6 +334,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |
 | [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages |
+| [bug-keys-2101](bug-keys-2101.md) | KEYS-2101: after a recovery, made-up keys cost a reader milliseconds each (open) |
 | [bug-hist-205](bug-hist-205.md) | HIST-205: a growth succeeded while its partitions took nothing |
 | [bug-lib-508](bug-lib-508.md) | LIB-508: a new reader of a busy topic with a short retention exited 1 |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher held up its client |

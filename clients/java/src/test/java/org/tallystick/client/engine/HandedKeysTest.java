@@ -3,6 +3,8 @@ package org.tallystick.client.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ import org.tallystick.config.KeyMemory;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.TopicKeyring;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
@@ -397,6 +400,27 @@ class HandedKeysTest {
         assertThat(sealed(lost).keyId().step()).isGreaterThan((int) lastGrant().step());
         exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, READERS));
         assertThat(read(exchange.appOf(1, "reader"), 1).texts()).containsExactly("under the lost step");
+    }
+
+    @Test
+    @KnownBug("KEYS-2101")
+    void madeUpKeysOfAnEndedSeriesCostAReaderLittle() {
+        TopicKeyId real = lastGrant().presentKey();
+        int kept = exchange.log.of(Catalog.GOVERNANCE_PARTITION).size();
+        revoke(1, "stolen");
+        exchange.log.loseGovernanceAbove(kept);
+        exchange.statePlacements();
+        exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, READERS));
+        TopicKeys keys = keysOf(courier);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+        long startNanos = threads.getCurrentThreadCpuTime();
+        for (long salt = 0; salt < 200; salt++) {
+            keys.recall(new TopicKeyId(real.version(), real.series(), salt, 0));
+        }
+
+        assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos))
+                .isLessThan(Duration.ofMillis(100));
     }
 
     @Test
