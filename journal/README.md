@@ -134,7 +134,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [offsets-that-jump](offsets-that-jump.md) | Kafka's offsets name their recovery, so none is used twice. | Amends [facts-beside-an-offset](facts-beside-an-offset.md) |
 | [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | Amended by [offsets-that-jump](offsets-that-jump.md) |
 | [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Replaced by [naming-the-reading-connection](naming-the-reading-connection.md) |
-| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Holds |
+| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](testing-starts-and-leases.md) |
 | [one-lease-for-all-readers](one-lease-for-all-readers.md) | Kafka's groups hold a lease too, and a lone reader pauses without its own. | Holds |
 | [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | |
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
@@ -317,3 +317,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-marks-of-plain-records](testing-marks-of-plain-records.md) | A short test of two fixes of the gateway at a62d6847c, with one find. |
 | [testing-marks-and-turnout](testing-marks-and-turnout.md) | The fixes of the node, of level 4 and of the console at ffc199268, with three finds, and second checks of changed tests. |
 | [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |
+| [testing-starts-and-leases](testing-starts-and-leases.md) | Where groups go on, and the readers' lease, at 3006891f7, with five finds. |

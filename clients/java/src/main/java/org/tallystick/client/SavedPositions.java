@@ -179,7 +179,10 @@ public final class SavedPositions implements AutoCloseable {
                 .toList();
     }
 
-    /** Sees to it that every partition has a position, so that one which waits for its first holder skips nothing. */
+    /**
+     * Sees to it that every partition has a position, so that one which waits for its first holder skips nothing. It also sees to it that
+     * the name has a native save, without which the gateway heeds no lease.
+     */
     CompletableFuture<?> begin(Topic topic, Start otherwise) {
         Runnable requireOpen = untilClosed();
         return client.confirmLayout(topic)
@@ -187,7 +190,7 @@ public final class SavedPositions implements AutoCloseable {
                     List<TopicPartition> partitions = partitionsOf(whole);
                     return startFinder
                             .prepare(found, whole, partitions, otherwise)
-                            .thenCompose(starts -> starts.located().isEmpty()
+                            .thenCompose(starts -> starts.located().isEmpty() && found.nativeSaves() > 0
                                     ? CompletableFuture.completedFuture(found)
                                     : inTurn(() -> writeStarts(whole, partitions, starts, requireOpen)));
                 }));

@@ -1,6 +1,8 @@
 package org.tallystick.gateway;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
@@ -15,6 +17,7 @@ final class GroupOfAConnection {
     private static final int QUESTIONS_AFTER_ONE_BROKER = 2;
 
     private final long connection;
+    private final List<CompletableFuture<Void>> awaitingAQuestion = new ArrayList<>();
     private @Nullable String group;
     private int referrals;
     private boolean hasAskedForBrokers;
@@ -31,6 +34,14 @@ final class GroupOfAConnection {
                 ? List.of(find.data().key())
                 : find.data().coordinatorKeys();
         group = keys.size() == 1 && find.data().keyType() == CoordinatorType.GROUP.id() ? keys.getFirst() : null;
+        awaitingAQuestion.forEach(waiting -> waiting.complete(null));
+    }
+
+    /** Whoever no longer waits completes it. */
+    CompletableFuture<Void> whenAsked() {
+        awaitingAQuestion.removeIf(CompletableFuture::isDone);
+        awaitingAQuestion.add(new CompletableFuture<>());
+        return awaitingAQuestion.getLast();
     }
 
     /**

@@ -5,11 +5,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -77,6 +79,9 @@ final class RequestRouter implements RequestHandler {
             @Nullable MisdirectedClients misdirected) {}
 
     private static final int METADATA_VERSION_OF_AIOKAFKA = 1;
+
+    /** For a member's question for the coordinator, once it has been sent to ask. A stranger's look-up waits so long in vain. */
+    private static final long NAMING_SECONDS = 2;
 
     private final Shared shared;
     private final PeerGateways peers;
@@ -177,6 +182,8 @@ final class RequestRouter implements RequestHandler {
                                 .thenCompose(
                                         answer -> shared.produce.secretReaders().note(answer, clientId)));
             case OffsetsForLeaderEpochRequest epochs -> offsetsHandler.answer(epochs);
+            case ListOffsetsRequest offsets
+            when reading == null && software.namesItsGroupOnceItReads() -> lookUpOnceNamed(offsets, software);
             case ListOffsetsRequest offsets ->
                 offsetsHandler
                         .answer(offsets, software)
@@ -245,6 +252,25 @@ final class RequestRouter implements RequestHandler {
                 inflow.hangUp();
             }
         });
+    }
+
+    /** The client may have named its group only where it bootstrapped. Now that it has this connection, it asks for the coordinator here. */
+    private CompletableFuture<ListOffsetsResponseData> lookUpOnceNamed(
+            ListOffsetsRequest request, ClientSoftware software) {
+        FirstReads firstReads = shared.coordinator.firstReads();
+        CompletableFuture<Void> named = group.whenAsked();
+        var _ = firstReads.askWhoseItIs(request).whenComplete((isAsked, error) -> {
+            if (error == null && isAsked) {
+                var _ = named.completeOnTimeout(null, NAMING_SECONDS, TimeUnit.SECONDS);
+            } else {
+                named.complete(null);
+            }
+        });
+        return offsetsHandler
+                .answer(request, software)
+                .thenCombine(named, (answer, _) -> answer)
+                .thenComposeAsync(
+                        answer -> firstReads.onLookedUp(group.asAReader(software, hasJoined), request, answer), thread);
     }
 
     @Override

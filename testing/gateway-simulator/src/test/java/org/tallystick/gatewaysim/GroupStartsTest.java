@@ -6,6 +6,9 @@ import static org.tallystick.gatewaysim.ScriptedMember.NO_OFFSET;
 import static org.tallystick.gatewaysim.ScriptedMember.START;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +160,103 @@ class GroupStartsTest extends GatewayStory {
     }
 
     @Test
+    void aMemberThatHasNamedItsGroupOnlyWhereItBootstrappedGoesOnWhereItBegan() {
+        start();
+        ScriptedMember billing = toldOfNoneAfterABootstrap("billing");
+        billing.beginAt(END);
+        publish();
+
+        assertThat(billing.resume()).isEqualTo(2);
+    }
+
+    @Test
+    void strangersSendAMemberThatSetsItsOwnOffsetsToItsCoordinatorOnlyThreeTimes() {
+        start();
+        ScriptedMember audit = toldOfNoneAfterABootstrap("audit");
+        var stranger = new ScriptedMember(this, "none", gateway);
+        var outcomes = new ArrayList<Errors>();
+
+        for (int round = 0; round < 5; round++) {
+            stranger.bootstrapElsewhere();
+            CompletableFuture<ApiMessage> end = stranger.askToLookUp(END);
+            pass(Duration.ofSeconds(1));
+            outcomes.add(audit.heartbeat());
+            pass(Duration.ofSeconds(3));
+            assertThat(end).isCompleted();
+        }
+
+        assertThat(outcomes)
+                .containsExactly(
+                        Errors.NOT_COORDINATOR,
+                        Errors.NOT_COORDINATOR,
+                        Errors.NOT_COORDINATOR,
+                        Errors.NONE,
+                        Errors.NONE);
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    private ScriptedMember toldOfNoneAfterABootstrap(String group) {
+        var member = new ScriptedMember(this, group, gateway);
+        member.bootstrapElsewhere();
+        assertThat(member.resume()).isEqualTo(NO_OFFSET);
+        return member;
+    }
+
+    @Test
+    void aStaticMemberThatRestartsWithoutARebalanceGoesOnWhereItBegan() {
+        start();
+        ScriptedMember first = staticMember("first");
+        first.joinOnly();
+        var _ = staticMember("second").askToJoin();
+        pass(Duration.ofSeconds(1));
+        assertThat(first.resume()).isEqualTo(NO_OFFSET);
+        first.beginAt(END);
+        publish();
+
+        assertThat(staticMember("first").resume()).isEqualTo(2);
+    }
+
+    @Test
+    void aMemberThatBeginsAtTheEndGoesOnThereThoughItsForerunnerBeganAtTheStart() {
+        start();
+        ScriptedMember first = staticMember("first");
+        first.joinOnly();
+        var _ = staticMember("second").askToJoin();
+        pass(Duration.ofSeconds(1));
+        assertThat(first.resume()).isEqualTo(NO_OFFSET);
+        first.beginAt(START);
+        ScriptedMember successor = staticMember("first");
+        assertThat(successor.resume()).isEqualTo(NO_OFFSET);
+        successor.beginAt(END);
+        publish();
+
+        assertThat(staticMember("first").resume()).isEqualTo(2);
+    }
+
+    private ScriptedMember staticMember(String instanceId) {
+        var member = new ScriptedMember(this, "billing", gateway);
+        member.instanceId = instanceId;
+        return member;
+    }
+
+    @Test
+    void aGroupThatBeganInAnEmptyPartitionGoesOnAtItsStartOnceThatHasMoved() {
+        gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofSeconds(10));
+        var billing = new ScriptedMember(this, "billing", gateway);
+        billing.sessionMillis = (int) Duration.ofMinutes(30).toMillis();
+        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
+        billing.beginAt(END);
+        publish();
+        exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+        pass(Duration.ofSeconds(10));
+        assertThat(billing.heartbeat()).isEqualTo(Errors.NONE);
+        publish();
+
+        assertThat(billing.resume()).isEqualTo(1);
+    }
+
+    @Test
     void kafkajsBeginsWithItsLookUp() {
         start();
         var billing = new ScriptedMember(this, "billing", gateway);
@@ -178,6 +278,23 @@ class GroupStartsTest extends GatewayStory {
         audit.beginAt(START);
 
         assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    /** librdkafka and kafkajs drop their IDs when their sessions run out, and then ask just as a new member does. */
+    @Test
+    void aGroupOfWhichARecoveryHasLeftNoTraceIsTakenForNew() {
+        start();
+        pass(Duration.ofSeconds(1));
+        var backups = simulation.backUp();
+        assertThat(toldOfNone("billing").commit(1)).isEqualTo(Errors.NONE);
+
+        gateway.kill();
+        simulation.recoverFrom(backups);
+        restartAndPublish();
+
+        ScriptedMember returned = toldOfNone("billing");
+        assertThat(returned.commit(1)).isEqualTo(Errors.NONE);
+        assertThat(returned.resume()).isEqualTo(1);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -164,6 +165,48 @@ class OneKindOfReaderTest extends GatewayStory {
             reader.close();
         }
         assertThat(membersFirst).isStrictlyBetween(0, rounds);
+    }
+
+    /** Its first write is logged before the member asks for its partitions, and the others after. */
+    @Test
+    void ofAMemberAndTheFirstSharedGroupOfItsNameJustOneReads() {
+        start();
+        reader().close();
+        publish();
+        name = "moved";
+        ScriptedMember member = member();
+        assertThat(member.join()).isEqualTo(Errors.NONE);
+        assertThat(member.commit(0)).isEqualTo(Errors.NONE);
+        member.leave();
+        var writes = new ArrayList<Runnable>();
+        var isSlow = new AtomicBoolean(true);
+        TallyClient client = now(() -> gateway.connectByAnotherRoute(connection -> new Connection() {
+            @Override
+            public void send(ToNode message) {
+                if (isSlow.get() && message instanceof ToNode.Publish) {
+                    writes.add(() -> connection.send(message));
+                } else {
+                    connection.send(message);
+                }
+            }
+
+            @Override
+            public void close() {
+                connection.close();
+            }
+        }));
+        GroupSubscriber share = now(() -> client.joinGroup(name, TOPIC, Start.earliest()));
+        exchange.runUntil(() -> !writes.isEmpty());
+        writes.removeFirst().run();
+        pass(Duration.ofMillis(500));
+        assertThat(writes).isNotEmpty();
+
+        assertThat(member().join()).isEqualTo(Errors.NONE);
+        isSlow.set(false);
+        writes.forEach(Runnable::run);
+        pass(Duration.ofSeconds(7));
+
+        assertThatThrownBy(() -> now(() -> share.poll(Duration.ZERO))).hasMessageContaining(KAFKAS);
     }
 
     @Test

@@ -3,9 +3,11 @@ package org.tallystick.gatewaysim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.simulator.world.World;
 
@@ -56,6 +59,15 @@ final class ScriptedMember {
     private SimulatedGateway gateway;
     private KafkaLink coordinator;
     private KafkaLink reading;
+    private ClientSoftware software = ClientSoftware.JAVA;
+
+    /** Where it asks for the coordinator until it has read, if not where it reads. */
+    private @Nullable KafkaLink bootstrap;
+
+    @Nullable
+    String instanceId;
+
+    int sessionMillis = SESSION_MILLIS;
     private String id = "";
     private int generation;
 
@@ -71,6 +83,14 @@ final class ScriptedMember {
         reading = new KafkaLink(gateway);
     }
 
+    /** As librdkafka, if it has been given another name for the gateway than the one that is advertised. */
+    void bootstrapElsewhere() {
+        software = ClientSoftware.LIBRDKAFKA;
+        coordinator = new KafkaLink(gateway, software);
+        reading = new KafkaLink(gateway, software);
+        bootstrap = new KafkaLink(gateway, software);
+    }
+
     /** As kafkajs, which has one connection for all but its fetches. */
     void shareAConnection() {
         coordinator = new KafkaLink(gateway, ClientSoftware.UNNAMED);
@@ -84,8 +104,9 @@ final class ScriptedMember {
     }
 
     private void findTheCoordinator() {
-        ask(reading, new FindCoordinatorRequestData().setKey(group), 2);
-        ask(reading, new MetadataRequestData(), 12);
+        KafkaLink link = bootstrap == null ? reading : bootstrap;
+        ask(link, new FindCoordinatorRequestData().setKey(group), 2);
+        ask(link, new MetadataRequestData(), 12);
     }
 
     /** Returns the answer to its question for its partitions. */
@@ -97,14 +118,7 @@ final class ScriptedMember {
 
     void joinOnly() {
         for (int tries = 0; ; tries++) {
-            var join = new JoinGroupRequestData()
-                    .setGroupId(group)
-                    .setMemberId(id)
-                    .setProtocolType("consumer")
-                    .setSessionTimeoutMs(SESSION_MILLIS)
-                    .setRebalanceTimeoutMs(SESSION_MILLIS);
-            join.protocols().add(new JoinGroupRequestProtocol().setName("range"));
-            JoinGroupResponseData answer = ask(coordinator, join, 5);
+            JoinGroupResponseData answer = story.await(askToJoin());
             Errors error = Errors.forCode(answer.errorCode());
             id = error == Errors.COORDINATOR_NOT_AVAILABLE ? id : answer.memberId();
             generation = answer.generationId();
@@ -113,6 +127,19 @@ final class ScriptedMember {
             }
             assertThat(tries).as("tries, of which the last got %s", error).isLessThan(10);
         }
+    }
+
+    CompletableFuture<ApiMessage> askToJoin() {
+        var join = new JoinGroupRequestData()
+                .setGroupId(group)
+                .setMemberId(id)
+                .setGroupInstanceId(instanceId)
+                .setProtocolType("consumer")
+                .setSessionTimeoutMs(sessionMillis)
+                .setRebalanceTimeoutMs(sessionMillis);
+        ByteBuffer topics = ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC)));
+        join.protocols().add(new JoinGroupRequestProtocol().setName("range").setMetadata(Utils.toArray(topics)));
+        return coordinator.ask(join, 5, 120 * World.SECOND);
     }
 
     CompletableFuture<ApiMessage> sync() {
@@ -132,7 +159,7 @@ final class ScriptedMember {
             OffsetFetchResponseData answer =
                     story.await(coordinator.ask(request, 5, 120 * World.SECOND).exceptionally(_ -> null));
             if (answer == null) {
-                coordinator = new KafkaLink(gateway);
+                coordinator = new KafkaLink(gateway, software);
             } else if (answer.errorCode() == Errors.NONE.code()) {
                 return answer.topics().getFirst().partitions().getFirst().committedOffset();
             }
@@ -141,13 +168,25 @@ final class ScriptedMember {
         }
     }
 
-    /** Negative if it is refused. */
-    long lookUp(long timestamp) {
+    CompletableFuture<ApiMessage> askToLookUp(long timestamp) {
         var topic = new ListOffsetsTopic()
                 .setName(TOPIC)
                 .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)));
-        ListOffsetsResponseData answer =
-                ask(reading, new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topic)), 3);
+        return reading.ask(
+                new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topic)), 3, 120 * World.SECOND);
+    }
+
+    /** Negative if it is refused. */
+    long lookUp(long timestamp) {
+        CompletableFuture<ApiMessage> asked = askToLookUp(timestamp);
+        if (bootstrap != null) {
+            bootstrap = null;
+            story.pass(Duration.ofSeconds(3));
+            if (heartbeat() == Errors.NOT_COORDINATOR) {
+                findTheCoordinator();
+            }
+        }
+        ListOffsetsResponseData answer = story.await(asked);
         return answer.topics().getFirst().partitions().getFirst().offset();
     }
 

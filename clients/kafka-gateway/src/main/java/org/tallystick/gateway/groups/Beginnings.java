@@ -5,6 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 
@@ -21,9 +24,12 @@ final class Beginnings {
 
     /**
      * @param member the ID of the partition's owner
+     * @param showsLatest false at an end of 0 that it has also looked up as the start
      * @param skips whether its group had begun at an earlier end, so that it must go back there
      */
-    record Beginning(TopicPartition partition, String member, long offset, boolean isAtTheEnd, boolean skips) {}
+    record Beginning(TopicPartition partition, String member, boolean isAtTheEnd, boolean showsLatest, boolean skips) {}
+
+    record Owner(String group, String member) {}
 
     private record Key(String group, TopicPartition partition) {}
 
@@ -55,15 +61,27 @@ final class Beginnings {
 
     private final SequencedMap<Key, Watch> watches = new LinkedHashMap<>();
 
-    /** Whether the group's run has yet to begin there, and its owner in this generation has yet to be told so. */
-    synchronized boolean isToBeTold(String group, int generation, TopicPartition partition) {
+    /** Whether this member has yet to begin there, and has not been told so in this generation. Another's start says nothing of its setting. */
+    synchronized boolean isToBeTold(String group, int generation, String member, TopicPartition partition) {
         Watch watch = watches.get(new Key(group, partition));
-        return watch == null || (!watch.hasBegun && watch.generation != generation);
+        return watch == null || !watch.member.equals(member) || (!watch.hasBegun && watch.generation != generation);
     }
 
-    synchronized boolean wasToldIn(int generation, String group, TopicPartition partition) {
+    /** @param isPresent of a member's ID. A static member that restarts has a new one, in the same generation */
+    synchronized boolean wasToldIn(
+            int generation, String group, TopicPartition partition, Predicate<String> isPresent) {
         Watch watch = watches.get(new Key(group, partition));
-        return watch != null && watch.generation == generation;
+        return watch != null && watch.generation == generation && isPresent.test(watch.member);
+    }
+
+    /** The members that have been told of no offset in one of these, and have not been seen to look one up. */
+    synchronized Set<Owner> unseenIn(Set<TopicPartition> partitions) {
+        return watches.entrySet().stream()
+                .filter(its -> !its.getValue().hasBegun
+                        && its.getValue().byConnection.isEmpty()
+                        && partitions.contains(its.getKey().partition))
+                .map(its -> new Owner(its.getKey().group, its.getValue().member))
+                .collect(Collectors.toSet());
     }
 
     /** @param earlierEnd where the group has begun if its setting is {@code latest}, or {@link #NONE} */
@@ -127,7 +145,8 @@ final class Beginnings {
         watch.hasBegun = true;
         watch.isWithheld |= skips;
         watch.byConnection.values().removeIf(others -> !others.equals(its));
-        return Optional.of(new Beginning(partition, watch.member, offset, isAtTheEnd, skips));
+        boolean showsLatest = isAtTheEnd && (offset > 0 || offset != its.other);
+        return Optional.of(new Beginning(partition, watch.member, isAtTheEnd, showsLatest, skips));
     }
 
     /** Whether its owner has begun too far on, and has yet to join again. */

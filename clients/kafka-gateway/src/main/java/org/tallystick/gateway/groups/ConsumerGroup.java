@@ -115,6 +115,16 @@ final class ConsumerGroup {
                 && naming.mustAskAgain(owners.iterator().next().id);
     }
 
+    boolean has(String member) {
+        return consumers.containsKey(member);
+    }
+
+    /** Completes once a heartbeat has sent it to look for the coordinator, or with false if none will. */
+    CompletableFuture<Boolean> sendToNameIt(String member) {
+        GroupConsumer consumer = consumers.get(member);
+        return consumer == null ? CompletableFuture.completedFuture(false) : consumer.whenSentToNameItsGroup();
+    }
+
     /** Also of the consumers that are awaited. */
     List<Long> hashesOfIds() {
         return Stream.concat(awaited.traces(), traces()).map(ConsumerTrace::id).toList();
@@ -246,6 +256,7 @@ final class ConsumerGroup {
         consumers.remove(earlier.id);
         naming.onGone(earlier.id);
         earlier.release();
+        earlier.answerNaming(false);
         onGone(earlier);
         consumer.hasRun = true;
         var _ = isLeader ? consumers.putFirst(consumer.id, consumer) : consumers.put(consumer.id, consumer);
@@ -415,6 +426,10 @@ final class ConsumerGroup {
 
     CompletableFuture<Errors> heartbeat(HeartbeatRequestData beat, long nowMillis) {
         Errors outcome = heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), nowMillis);
+        GroupConsumer consumer = consumers.get(beat.memberId());
+        if (outcome == Errors.NONE && consumer != null && consumer.answerNaming(true)) {
+            return CompletableFuture.completedFuture(Errors.NOT_COORDINATOR);
+        }
         return awaited.contains(beat.memberId())
                 ? awaited.holdHeartbeat(beat.memberId(), nowMillis)
                 : CompletableFuture.completedFuture(outcome);

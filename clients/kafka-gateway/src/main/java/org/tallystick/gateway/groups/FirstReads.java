@@ -42,9 +42,6 @@ import org.tallystick.ledger.governance.Topic;
  * <p>Any thread may call the public methods, and only the coordinator's the others.
  */
 public final class FirstReads {
-    private static final long LOOK_MILLIS = 100;
-    private static final int LOOKS = 10;
-
     /** Some clients repeat a refused fetch at once. */
     private static final long WITHHOLD_MILLIS = 250;
 
@@ -103,27 +100,11 @@ public final class FirstReads {
                 .thenComposeAsync(
                         resumed -> {
                             unstored.add(new ClientName(caller.host(), caller.clientId()), resumed.unstored());
-                            return awaitNaming(
-                                            group, partitions, caller.software().repeatsLookUps() ? 0 : LOOKS)
-                                    .thenComposeAsync(_ -> beginsAtTheEnd(group, resumed), thread)
+                            return beginsAtTheEnd(group, resumed)
                                     .thenApplyAsync(
                                             isKnown -> tell(group, partitions, caller, resumed, isKnown), thread);
                         },
                         thread);
-    }
-
-    /** librdkafka asks for a coordinator at most once a second, and takes twice as long to come back after each refusal. */
-    private CompletableFuture<Void> awaitNaming(String name, List<TopicPartition> partitions, int looks) {
-        ConsumerGroup group = groups.apply(name);
-        if (looks == 0
-                || group.ownersOf(partitions).values().stream()
-                        .noneMatch(owner -> group.naming.wouldRefuseAgain(owner.id))) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return CompletableFuture.completedFuture(looks - 1)
-                .thenComposeAsync(
-                        left -> awaitNaming(name, partitions, left),
-                        CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, thread));
     }
 
     private CompletableFuture<Boolean> beginsAtTheEnd(String group, Resumed resumed) {
@@ -148,16 +129,18 @@ public final class FirstReads {
         var given = new HashMap<>(resumed.runStarts());
         // Nothing lies before 0, so any group may go on there.
         given.entrySet()
-                .removeIf(start -> beginnings.wasToldIn(generation, name, start.getKey())
+                .removeIf(start -> beginnings.wasToldIn(generation, name, start.getKey(), group::has)
                         || !(beginsAtTheEnd
                                 || latest.contains(name)
                                 || start.getValue().nextOffset() == 0));
         Resumed told = resumed.with(given);
         var unbegun = new HashMap<>(owners);
-        unbegun.keySet()
-                .removeIf(partition -> told.bookmarks().byPartition().containsKey(partition)
-                        || !beginnings.isToBeTold(name, generation, partition));
-        if (!caller.hasNamedItsGroup() && group.mustAskAgain(unbegun.values())) {
+        unbegun.entrySet()
+                .removeIf(its -> told.bookmarks().byPartition().containsKey(its.getKey())
+                        || !beginnings.isToBeTold(name, generation, its.getValue().id, its.getKey()));
+        if (!caller.hasNamedItsGroup()
+                && !caller.software().namesItsGroupOnceItReads()
+                && group.mustAskAgain(unbegun.values())) {
             if (app.isSeveralBrokersTo(caller.software())) {
                 // That makes it ask for the brokers too, and where it has named its group it is shown only one.
                 caller.connection().close().run();
@@ -181,6 +164,23 @@ public final class FirstReads {
         if (generation == groups.apply(group).generation()) {
             sentBack.remove(group);
         }
+    }
+
+    /**
+     * For a look-up on a connection that has named no group. Each member whose look-up that may be is sent to name its group, and this
+     * completes when all have been. It tells whether there was one.
+     */
+    public CompletableFuture<Boolean> askWhoseItIs(ListOffsetsRequest request) {
+        Set<Beginnings.Owner> owners = beginnings.unseenIn(request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
+                .collect(Collectors.toSet()));
+        return CompletableFuture.completedFuture(owners)
+                .thenComposeAsync(
+                        all -> Futures.forEach(
+                                all, its -> groups.apply(its.group()).sendToNameIt(its.member())),
+                        thread)
+                .thenApply(each -> each.contains(true));
     }
 
     /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */
@@ -304,7 +304,7 @@ public final class FirstReads {
                 owed.put(TableNote.ofRunFromARecord(group, topic), 1L);
                 owed.put(TableNote.ofStartsAtARecord(group, topic), 1L);
                 unusedEnds.add(store.noteOfRunFrom(group, start.partition()));
-            } else if (start.offset() > 0) {
+            } else if (start.showsLatest()) {
                 latest.add(group);
                 owed.put(TableNote.ofMemberFromTheEnd(group, ConsumerTrace.hashOf(start.member())), 1L);
             }

@@ -21,6 +21,9 @@ import org.tallystick.ledger.codec.MalformedException;
 final class GroupConsumer {
     private static final long BYTES_AROUND_A_PART = 256;
 
+    /** A member that sets its own offsets looks none up, and would be sent at every stranger's look-up. */
+    private static final int MAX_NAMINGS = 3;
+
     final String id;
     final String clientId;
     final String clientHost;
@@ -37,6 +40,9 @@ final class GroupConsumer {
     /** Whether the gateway has ended its generation. Some clients then drop their ID, and join like new ones. */
     boolean isDismissed;
 
+    private @Nullable CompletableFuture<Boolean> naming;
+    private int namingsLeft;
+
     /** The answers that it waits for. While it does, it sends no heartbeats. */
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;
@@ -49,6 +55,7 @@ final class GroupConsumer {
         this.clientId = caller.clientId();
         this.clientHost = caller.host();
         this.memory = caller.memory();
+        this.namingsLeft = caller.software().namesItsGroupOnceItReads() ? MAX_NAMINGS : 0;
         this.terms = terms;
         this.trace = ConsumerTrace.of(this);
     }
@@ -101,8 +108,29 @@ final class GroupConsumer {
         }
     }
 
+    /** See {@link ConsumerGroup#sendToNameIt}. */
+    CompletableFuture<Boolean> whenSentToNameItsGroup() {
+        if (naming == null && namingsLeft > 0) {
+            naming = new CompletableFuture<>();
+        }
+        return naming == null ? CompletableFuture.completedFuture(false) : naming;
+    }
+
+    /** Returns whether a look-up was waiting for that. */
+    boolean answerNaming(boolean isSent) {
+        CompletableFuture<Boolean> awaited = naming;
+        if (awaited == null) {
+            return false;
+        }
+        naming = null;
+        namingsLeft -= isSent ? 1 : 0;
+        awaited.complete(isSent);
+        return true;
+    }
+
     /** Ends whatever it waits for. */
     void turnAway(Errors error, long nowMillis) {
+        answerNaming(false);
         answerJoin(new JoinGroupResponseData().setErrorCode(error.code()), nowMillis);
         answerSync(new SyncGroupResponseData().setErrorCode(error.code()), nowMillis);
     }

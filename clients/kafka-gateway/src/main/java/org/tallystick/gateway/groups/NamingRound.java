@@ -28,10 +28,6 @@ final class NamingRound {
         }
     }
 
-    boolean wouldRefuseAgain(String member) {
-        return refusals.containsKey(member) && connections.size() < refused.size();
-    }
-
     /** Call it before a member is told of no offset. */
     boolean mustAskAgain(String member) {
         int count = refusals.getOrDefault(member, 0);

@@ -29,6 +29,11 @@ public enum ClientSoftware {
         return this == JAVA || this == UNNAMED;
     }
 
+    /** Whether it opens the connection on which it reads only to look an offset up, and from then on asks for its coordinator there. */
+    public boolean namesItsGroupOnceItReads() {
+        return this == LIBRDKAFKA;
+    }
+
     /** Whether it may raise its epoch when told that a batch behind a failed one is out of order. To put that answer off suits every client. */
     public boolean mayRenumberBehindAFailure() {
         return this == LIBRDKAFKA || this == OTHER;
