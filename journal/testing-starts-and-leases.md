@@ -54,8 +54,9 @@ None of those was built. The cost is one interval between heartbeats at the star
 | 6 | Fixed | As 1, with two gateways, logins and two groups of nodes | Passed, though two kafkajs groups had yet to join again when it ended. |
 | 7 | Fixed | The first part of 3 | The groups missed nothing. |
 | 8 | Fixed | As 1, with two gateways, of which the second is then killed too | Passed. kafkajs had yet to join again after the first, and went back to its start after the second. |
+| 9 | Fixed | 100 groups start within 10 s | 92 writes of the list, with 177 KB as JSON, beside 111 of the claim with 588 KB. In 29 idle seconds there were five brief beats, and no lasting write. |
 
-The lease's writes with many groups were not measured. By reading, the beats do not grow with them, and each change of what is read rewrites the list at 20 bytes for each group and topic. No librdkafka after 2.3 was run, and no static or cooperative member on real processes.
+A first run of two acceptance classes was void, because another run of tests had emptied its folder. They passed when run alone. No librdkafka after 2.3 was run, and no static or cooperative member on real processes.
 
 ## The changed tests
 

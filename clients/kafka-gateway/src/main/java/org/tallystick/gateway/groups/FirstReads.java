@@ -180,7 +180,7 @@ public final class FirstReads {
                         all -> Futures.forEach(
                                 all, its -> groups.apply(its.group()).sendToNameIt(its.member())),
                         thread)
-                .thenApply(each -> each.contains(true));
+                .thenApply(areSent -> areSent.contains(true));
     }
 
     /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */

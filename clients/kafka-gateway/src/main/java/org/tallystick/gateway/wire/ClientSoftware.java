@@ -31,7 +31,7 @@ public enum ClientSoftware {
 
     /** Whether it opens the connection on which it reads only to look an offset up, and from then on asks for its coordinator there. */
     public boolean namesItsGroupOnceItReads() {
-        return this == LIBRDKAFKA;
+        return equals(LIBRDKAFKA);
     }
 
     /** Whether it may raise its epoch when told that a batch behind a failed one is out of order. To put that answer off suits every client. */
