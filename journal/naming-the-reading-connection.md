@@ -32,6 +32,7 @@ A stranger read from the start, each of two gateways was killed, and then all co
 - **The standby at first hung up after every such question.** `SearchForTheCoordinatorTest` failed, because kafkajs uses that connection for its group too.
 - **Then it hung up only at the third,** because librdkafka logs a misleading hint about its security settings when a young connection ends. But librdkafka asks once a second at most, and doubles its pause at each refusal. Of 24 members, 10 took over 15 s to begin. With a hang-up at once, and a wait of up to a second before each further refusal, the slowest took 9 s and most under 4. The two changes were not measured apart.
 - **That made kcat stop** in one of three starts at a standby, with all its brokers down, as it had yet to hear of the holder. librdkafka is now hung up on only once it has asked for the brokers, and a fresh probe has found the holder serving.
+- **It also stranded Java's client,** which `GatewayClusterTest` showed twice as two owners. The standby hung up just as the holder had died, so the client forgot all brokers but its dead bootstrap server. The fresh probe now holds for every client. With it alone, though, librdkafka only reconnected to the standby, and 14 of 20 groups took over 45 s to go on, until its look-up was held instead.
 - **Python's clients drop their IDs when they are sent back.** Their run then seemed to end, and they were doubted and sent back for ever. Two runs passed by luck, as no record had come to the partition that had an end. A group now stays known until its next assignment, and the script publishes to every partition.
 - **kafkajs joins again when it is refused,** which would never end. It is not refused, since it has named its group on the connection on which it joined. Its look-up there counts as its start.
 - **Java's client is now shown a broker for each group of nodes,** and so reads on several connections, of which one names the group. A connection that has named a group is therefore shown one broker. The refusal closes the member's connection, which makes it ask for the brokers again, and only a later question counts (`GroupOfAConnection`).

@@ -234,19 +234,18 @@ final class RequestRouter implements RequestHandler {
         }
         if (shared.claim.standsBy()) {
             if (shared.claim.knowsItsHolder() && group.isToBeHungUpOn(software)) {
-                hangUpForTheHolder(software);
+                hangUpForTheHolder();
             }
         } else if (!shared.app.isSeveralBrokersTo(software) || group.isItsClientsOnlyOne()) {
             shared.coordinator.firstReads().onNamed(reading);
         }
     }
 
-    /** P8: kcat stops once all its brokers are down, and asks for a coordinator just when the holder has died. */
-    private void hangUpForTheHolder(ClientSoftware software) {
-        if (software != ClientSoftware.LIBRDKAFKA) {
-            inflow.hangUp();
-            return;
-        }
+    /**
+     * P8: clients ask for a coordinator just when the holder has died. With no broker left, kcat stops, and Java's client forgets all but
+     * its bootstrap servers.
+     */
+    private void hangUpForTheHolder() {
         var _ = peers.whenProbedAgain().thenCompose(_ -> shared.claim.locate()).thenAccept(holder -> {
             if (shared.claim.standsBy() && peers.isServing(holder)) {
                 inflow.hangUp();

@@ -8,9 +8,11 @@ import static org.tallystick.gatewaysim.ScriptedMember.START;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.tallystick.simulator.world.World;
 
 /** Where a group without a commit goes on. Its partition has two records at first. */
 @SuppressWarnings("NullAway.Init")
@@ -254,6 +256,24 @@ class GroupStartsTest extends GatewayStory {
         publish();
 
         assertThat(billing.resume()).isEqualTo(1);
+    }
+
+    @Test
+    void aStandbyHangsUpAfterTheQuestionForACoordinatorOnlyWhileTheHolderServes() {
+        start();
+        SimulatedGateway standby = startGateway(1);
+        assertThat(isHungUpOnBy(standby)).isTrue();
+
+        gateway.kill();
+
+        assertThat(isHungUpOnBy(standby)).isFalse();
+    }
+
+    private boolean isHungUpOnBy(SimulatedGateway standby) {
+        var link = new KafkaLink(standby);
+        await(link.ask(new FindCoordinatorRequestData().setKey("billing"), 2, 60 * World.SECOND));
+        pass(Duration.ofSeconds(2));
+        return link.isClosed();
     }
 
     @Test
