@@ -55,6 +55,7 @@ None of those was built. The cost is one interval between heartbeats at the star
 | 7 | Fixed | The first part of 3 | The groups missed nothing. |
 | 8 | Fixed | As 1, with two gateways, of which the second is then killed too | Passed. kafkajs had yet to join again after the first, and went back to its start after the second. |
 | 9 | Fixed | 100 groups start within 10 s | 92 writes of the list, with 177 KB as JSON, beside 111 of the claim with 588 KB. In 29 idle seconds there were five brief beats, and no lasting write. |
+| 10 | Fixed | The original case of a new group with `latest` after a loss | It got no old record. A first try was void, since kcat could not load a library. |
 
 A first run of two acceptance classes was void, because another run of tests had emptied its folder. They passed when run alone. No librdkafka after 2.3 was run, and no static or cooperative member on real processes.
 
