@@ -16,4 +16,4 @@ With all three, two calls on seven real members passed in 26 and 24 s, and cost 
 
 **What lost.** To ask for the row only if a member has said that it cannot read its history would remove the dearer question altogether. But a store that hangs leaves its member silent for up to two minutes, just like a busy one. STORE-201 would have come back for that case.
 
-**Tests.** `RestartTest#onlyTheMembersThatHaveNotShownTheLastSliceAreAskedForTheRow` and `ClosedTopicsCheckpointsTest#theRowsOfACheckpointAreWorkedOutOnceAndThoseOfTheNextAnew`. The bound has no test in the check, since it shows only with thousands of groups on real nodes.
+**Tests.** `RestartTest#onlyTheMembersThatHaveNotShownTheLastSliceAreAskedForTheRow` and `ClosedTopicsCheckpointsTest#theRowsOfACheckpointAreWorkedOutOnceAndThoseOfTheNextAnew`. `LagSurveyTest` counts the groups under way. What the bound gains shows only with thousands of groups on real nodes.

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -69,19 +71,25 @@ final class LagSurvey {
             for (Name register : registersWrittenSince(timeMillis)) {
                 groupsIn(register).forEach(group -> groups.add(new Name(register.app, group)));
             }
-            var lags = new ArrayList<GroupLag>();
-            var underWay = new ArrayDeque<CompletableFuture<List<GroupLag>>>();
-            for (Name group : groups) {
-                if (underWay.size() == MAX_GROUPS_UNDER_WAY) {
-                    lags.addAll(underWay.remove().join());
-                }
-                underWay.add(positionsOf(group).thenCompose(saved -> meter.of(group.app, group.name, saved)));
-            }
-            underWay.forEach(lag -> lags.addAll(lag.join()));
-            return List.copyOf(lags);
+            return fewAtATime(
+                    groups, group -> positionsOf(group).thenCompose(saved -> meter.of(group.app, group.name, saved)));
         } catch (CompletionException e) {
             throw e.getCause() instanceof ClientException cause ? cause : e;
         }
+    }
+
+    /** All the answers, in the order of the groups. It blocks, and asks no further once it comes to one that has failed. */
+    static <G, L> List<L> fewAtATime(Collection<G> groups, Function<G, CompletableFuture<List<L>>> ask) {
+        var lags = new ArrayList<L>();
+        var underWay = new ArrayDeque<CompletableFuture<List<L>>>();
+        for (G group : groups) {
+            if (underWay.size() == MAX_GROUPS_UNDER_WAY) {
+                lags.addAll(underWay.remove().join());
+            }
+            underWay.add(ask.apply(group));
+        }
+        underWay.forEach(lag -> lags.addAll(lag.join()));
+        return List.copyOf(lags);
     }
 
     private Set<Name> registersWrittenSince(long timeMillis) {
