@@ -185,11 +185,12 @@ final class RecoverSignCommand implements Callable<Integer> {
             String others = SafeText.memberNames(
                     roster, silent.stream().filter(member -> member != signer).toList());
             throw new CommandException(
-                    "Nothing was signed, because these have reported from empty data folders, or from backups and cold history, and have"
-                            + " not supplied since: " + SafeText.memberNames(roster, silent)
+                    "Nothing was signed, because these have reported from empty data folders, from backups and cold history, or"
+                            + " below format level 4, where a report does not show that, and have not supplied since: "
+                            + SafeText.memberNames(roster, silent)
                             + ". A folder that was moved aside may hold the only copy of messages, which the plan would lose unseen."
-                            + " Each runs `tally recover supply` with its old folder or latest backup in place, or on the empty"
-                            + " folder if it has neither."
+                            + " Each runs `tally recover supply` with its old folder or latest backup in place, or on the"
+                            + " folder that reported if it has no other."
                             + (silent.equals(List.of(signer))
                                     ? ""
                                     : " Only if another member's supply cannot be had, add --without "

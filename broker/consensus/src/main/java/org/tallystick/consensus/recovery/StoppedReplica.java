@@ -136,11 +136,6 @@ public final class StoppedReplica {
 
     /** Halts the node, durably, and only then signs. Asking again for the same number gives the same report. */
     public NodeReport.WithSignature report(int number, SigningKey nodeKey, long wallMillis) {
-        return report(number, nodeKey, wallMillis, false);
-    }
-
-    public NodeReport.WithSignature report(
-            int number, SigningKey nodeKey, long wallMillis, boolean restsOnColdHistory) {
         RecoveryPlan.requireNumber(number);
         long used = Math.max(
                 status.isHalted() ? status.reportedFor() - 1 : status.enacted().number(),
@@ -191,7 +186,7 @@ public final class StoppedReplica {
                         List.copyOf(unreadable.values()),
                         holes,
                         status.approved(),
-                        restsOnColdHistory)
+                        false)
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 

@@ -33,10 +33,8 @@ import org.tallystick.consensus.recovery.RecoveryRefusedException;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -120,14 +118,21 @@ public final class NodeRecovery {
             // one.
             boolean isRepeated = status.isHalted() && status.reportedFor() == number && mark.showsTheLatest(store);
             RecoveredState state = isRepeated ? stored : mark.settle(store, stored);
+            if (status.reportedFor() != number
+                    && (state.hasAmnesia() || state.partitions().isEmpty())) {
+                requireNoSupplyForAnEarlierReport(number);
+            }
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
         return onStoppedNode(hasCold, (replica, store, state, _) -> {
             List<Integer> cutOff = new SetAsideHistory(store, seat, folder).addTo(replica);
-            boolean restsOnColdHistory = hasCold && state.hasAmnesia() && isAtFourthLevel(state);
-            NodeReport.WithSignature signed =
-                    replica.report(number, config.keys().signing(), System.currentTimeMillis(), restsOnColdHistory);
+            NodeReport made = replica.report(number, config.keys().signing(), System.currentTimeMillis())
+                    .report();
+            NodeReport.WithSignature signed = (hasCold && state.hasAmnesia()
+                            ? OwedSupplies.restingOnColdHistory(made)
+                            : made)
+                    .signedBy(config.keys().signing(), seat.roster().exchange());
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
             noteHoles(signed.report());
@@ -149,11 +154,17 @@ public final class NodeRecovery {
         });
     }
 
-    /** Before that, other members may run a release that cannot read the newer parts of reports and supplies. */
-    private boolean isAtFourthLevel(RecoveredState state) {
-        var catalog = new Catalog(seat.roster());
-        state.governance().forEach(catalog::apply);
-        return catalog.head().height() > 0 && catalog.level() >= FormatLevel.FOURTH;
+    /** P1: that supply leaves out what the earlier report claimed, and the signers would take it for the one that this report owes. */
+    private void requireNoSupplyForAnEarlierReport(int number) throws IOException {
+        var own = new SupplyFile(folder, seat.member(), RecoveryFolder.Kind.BATCHES);
+        var _ = own.read(_ -> {}, _ -> {});
+        if (own.isSignedFor(number, seat.roster(), seat.groupId())
+                && own.report().isEmpty()) {
+            throw new ConfigException("No report was written. Your member has already supplied for recovery " + number
+                    + ", and the signers could not tell that supply from one for a report from this folder. They might"
+                    + " then give up, unseen, what the earlier folder holds. Have all members report again with a"
+                    + " higher number and a new folder.");
+        }
     }
 
     private void noteHoles(NodeReport report) {
@@ -174,7 +185,7 @@ public final class NodeRecovery {
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, store.recovered(), this::suppliedAfter);
         });
-        return onStoppedNode(hasCold, (replica, store, state, inCold) -> {
+        return onStoppedNode(hasCold, (replica, store, _, inCold) -> {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
             var anew = new Reattestation(
@@ -203,7 +214,8 @@ public final class NodeRecovery {
                                 + " `tally recover report` first, and its report must be in " + folder.path() + ".");
             }
             var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), number);
-            folder.addReportsTo(planner, _ -> {}).values().forEach(notes);
+            var reports = new ArrayList<NodeReport>();
+            folder.addReportsTo(planner, reports::add).values().forEach(notes);
             if (planner.reporters() < seat.quorum()) {
                 throw new ConfigException(
                         "Nothing was done. What to supply follows from the reports, and " + folder.path()
@@ -223,7 +235,7 @@ public final class NodeRecovery {
                     .toList();
             return writeSupply(
                     replica,
-                    isAtFourthLevel(state)
+                    reports.stream().anyMatch(OwedSupplies::showsFourthLevel)
                             ? folder.statedReportOf(seat.member())
                                     .map(NodeReport::digest)
                                     .orElse(null)

@@ -51,7 +51,7 @@ public final class RecoveryReview {
 
     private final Set<Integer> damaged = new TreeSet<>();
 
-    /** The reports from empty folders, by member, until a supply is found that was made for them. */
+    /** The reports that may be from empty folders, by member, until a supply is found that was made for them. */
     private final Map<Integer, Digest> owingASupply = new TreeMap<>();
 
     private final RecoveryPlanner planner;
@@ -100,7 +100,7 @@ public final class RecoveryReview {
         }
         witnesses = new ReceiptWitnesses(planner);
         Map<Integer, String> invalid = folder.addReportsTo(planner, report -> {
-            if (report.claims().isEmpty() || report.restsOnColdHistory()) {
+            if (OwedSupplies.isOwedFor(report)) {
                 owingASupply.put(report.member(), report.digest());
             }
         });
@@ -199,7 +199,7 @@ public final class RecoveryReview {
             if (file.isSignedFor(own.number(), then, own.group())) {
                 suppliers.add(member);
                 Digest report = owingASupply.get(member);
-                if (report != null && !file.isForAnotherReportThan(report)) {
+                if (report != null && file.report().orElse(report).equals(report)) {
                     owingASupply.remove(member);
                 }
                 if (!file.isWhole()) {
@@ -335,10 +335,7 @@ public final class RecoveryReview {
                 .toList();
     }
 
-    /**
-     * The members that have reported from empty folders and not supplied. Such a report says nothing of a folder that was moved aside,
-     * which may hold the only copy of any log (P1).
-     */
+    /** The members that may have reported from empty folders, and have not supplied. */
     public List<Integer> emptiedWithoutASupply() {
         return List.copyOf(owingASupply.keySet());
     }

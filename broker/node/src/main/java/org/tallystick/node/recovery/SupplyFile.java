@@ -109,9 +109,9 @@ final class SupplyFile {
         return partsOfKind(RECOVERY, SignedRecovery::read, 1).stream().findFirst();
     }
 
-    /** True if its member has reported anew since. It then leaves out what only the earlier report claimed. */
-    boolean isForAnotherReportThan(Digest report) throws IOException {
-        return partsOfKind(REPORT, Digest::read, 1).stream().anyMatch(stated -> !stated.equals(report));
+    /** From level 4, the hash of the report for which it was made. It leaves out what only that report claims. */
+    Optional<Digest> report() throws IOException {
+        return partsOfKind(REPORT, Digest::read, 1).stream().findFirst();
     }
 
     /** Those that its node's journal knows by number, not yet verified. Another node's rot may have taken its only record of one. */
