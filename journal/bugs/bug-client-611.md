@@ -33,5 +33,6 @@ A record would help a process that reaches the exchange at its start. These are 
 To fall back on the clocks while the record cannot be logged would keep P8 and the cut-off case. It would keep this bug too, in a narrower form, and all of `Seniority` beside a second mechanism.
 
 **What the error says.** It said that another process had taken the ID over, which only clocks suggested. A process that has had no turn in the partition is now told what is known: another has used the ID, and the clocks date its start later. It is also told to make a new publisher if no other runs. The stop remains.
+A second reader found the proof sound, and three places that still claimed too much. The Javadoc of `FENCED` and the error of a numbered message spoke of a later session without the clocks. And `tally status` took the fencing of its test message as proof that the group certifies, although the rival may be a run that has ended. It now sends again until it has a receipt.
 
 **Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left. `#aProcessThatWasCutOffSinceItsStartDoesNotFenceItsSuccessor` is the other history.

@@ -32,8 +32,7 @@ final class TestMessage {
     static String publish(TallyClient client, String member, int group, Duration timeout) {
         long dateMillis = client.governance().clock(group).join().value().millis();
         long expiry = (dateMillis / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
-        Publisher publisher =
-                client.newPublisher(PublisherOptions.DEFAULT.withId(0, expiry).withDeliveryTimeout(timeout));
+        PublisherOptions options = PublisherOptions.DEFAULT.withId(0, expiry);
         // An added group takes a new topic, so that each group has the partition with its place in the list.
         int groups = client.roster().groups().size();
         String name = member + ".status-" + groups;
@@ -43,21 +42,35 @@ final class TestMessage {
             if (!topic.groups().contains(group)) {
                 throw notAcknowledged(group, name + " has no partition there.");
             }
-            // With the same bytes as an earlier run's, it could be answered with that run's receipt.
-            byte[] value = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
-            publisher
-                    .send(OutgoingMessage.of(name, value)
-                            .withPartition(topic.groups().indexOf(group)))
-                    .join();
+            send(client, options, name, topic.groups().indexOf(group), timeout);
         } catch (CompletionException e) {
-            // Being fenced means that the group has just certified the message of a run that began after this one.
-            if (!is(Failure.FENCED, e)) {
-                throw notAcknowledged(group, String.valueOf(Tally.unwrap(e).getMessage()));
-            }
-        } finally {
-            publisher.abort();
+            throw notAcknowledged(group, String.valueOf(Tally.unwrap(e).getMessage()));
         }
         return name;
+    }
+
+    /** Only a receipt shows that the group certifies. The run that has fenced this one may be over, and dated by wrong clocks. */
+    private static void send(
+            TallyClient client, PublisherOptions options, String topic, int partition, Duration timeout) {
+        long beganAtNanos = System.nanoTime();
+        for (Duration left = timeout; ; ) {
+            // With the same bytes as an earlier run's, it could be answered with that run's receipt.
+            byte[] value = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+            Publisher publisher = client.newPublisher(options.withDeliveryTimeout(left));
+            try {
+                publisher
+                        .send(OutgoingMessage.of(topic, value).withPartition(partition))
+                        .join();
+                return;
+            } catch (CompletionException e) {
+                left = timeout.minusNanos(System.nanoTime() - beganAtNanos);
+                if (!is(Failure.FENCED, e) || left.toMillis() <= 0) {
+                    throw e;
+                }
+            } finally {
+                publisher.abort();
+            }
+        }
     }
 
     private static Topic foundOrCreated(TallyClient client, String name, AppSet own, int groups) {

@@ -68,8 +68,9 @@ public final class ClientException extends RuntimeException {
     public static ClientException fencedResend(ClientException fenced) {
         var error = new ClientException(
                 Failure.OUTCOME_UNKNOWN,
-                "Another process has logged a later session of this publisher ID, so this publisher has stopped. The log may hold the"
-                        + " message already. Send it again under the same ID and number to find out.",
+                "Another process has used this publisher ID, and its session outranks this one's, so this publisher has stopped."
+                        + " Sessions rank by the members' clocks. The log may hold the message already. If no other process"
+                        + " runs under this ID, make a new publisher, and send it again under the same number to find out.",
                 (Encodable) fenced.proof);
         error.refusal = Failure.FENCED;
         return error;

@@ -55,7 +55,8 @@ public enum Failure {
     /** Sequence numbers belong to one ID, and this publisher renews its own. The message was not published. */
     NO_FIXED_ID,
     /**
-     * Another process has logged a later session of this publisher ID. The message is not in the log. Only a recovery that loses that takeover can still log
+     * The log holds another process's session of this publisher ID, which outranks this one's. Sessions rank by the members' clocks, so
+     * that does not prove that the other started later, or still runs. The message is not in the log. Only a recovery that loses that takeover can still log
      * it, once. Another process may have logged a message whose number the application has chosen. So that fails with
      * {@link #OUTCOME_UNKNOWN}, and {@link ClientException#isDueTo} tells why.
      */
