@@ -30,12 +30,15 @@ So before it stops, the subscriber fetches the kept log's batch of the last offs
 | That batch | Verdict |
 |---|---|
 | It ends at the position's offset, lies lower, and was certified in the position's recovery, in no later view. | Only checkpoints are lost, and reading goes on. |
-| The same, but its certificate is a later one, or the log is trimmed to a point below the position. | `UNVERIFIABLE`. |
+| The same, but its certificate is a later one. Or that batch has expired. | `UNVERIFIABLE`. |
 | The log is shorter, or that batch ends elsewhere, lies as high or was logged after the loss. | `DIVERGED`. |
 | No member serves it. | `UNCONFIRMED` after 5 s, and the subscriber goes on asking. |
 
 The look-up for new positions, `LastMessages`, could not simply be used again. It dates an inherited batch by the recovery's base, which an abandoned lock has too.
 
-A position does not say whether its batch had messages, so a true loss at the end of a batch now costs that look-up as well. Once the log is trimmed past the recovery's base, nothing is left to compare. The error is then `DIVERGED`, which says only what is proven: a recovery gave the pinned batch up.
+A position does not say whether its batch had messages, so a true loss at the end of a batch costs that look-up as well, unless the subscriber has read the batch itself.
+
+**Fourth fix.** Once the log was trimmed past the recovery's base, the error was still `DIVERGED`. That was true of the pinned hash, but every message may have been kept, which is this very bug. It is now `UNVERIFIABLE`, and so is a jump from a batch that is only in doubt.
+The price is that a saved position after a truly lost message gets that error too once the log is trimmed, since the two look the same. It stops either way. A mark in each position would tell them apart, but no stored position has one, and older libraries could not read it.
 
 **Test.** `LostCheckpointTest`, whose cases with a bare checkpoint are those four rows.

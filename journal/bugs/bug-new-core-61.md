@@ -19,7 +19,7 @@ The subscriber reaches only a member that serves the log of recovery 1, and stop
 **A proof that was too wide.** This page said that no fix was possible for the rest. Take a subscriber that reaches one honest member, which serves the log of recovery 1. In one history the others are down, and the position is lost for good. In the other they have made recovery 2 without that member.
 The subscriber sees the same in both, and must be told in the first, which was [KN-10](bug-kn-10.md). That shows that it must be told something. It does not show that it must be told `DIVERGED`, or that it must stop.
 
-**Second fix.** After the 5 s it is told `UNCONFIRMED`, once, and the wait goes on. A quorum's answers then let it read on, or stop it with `DIVERGED`. `proveExtension` fails with `UNCONFIRMED` too. A shared group does not restart its partitions for that error. The gateway treats it like any error of a feed.
+**Second fix.** After the 5 s it is told `UNCONFIRMED`, once, and the wait goes on. A quorum's answers then let it read on, or stop it with `DIVERGED`. `proveExtension` fails with `UNCONFIRMED` too. A shared group does not restart its partitions for that error. The gateway first took it for a divergence, and stopped the consumer for good with `CORRUPT_MESSAGE`. It now logs the error, and the consumer waits for the subscriber's verdict.
 
 **Cost.** Every `DIVERGED` of a subscriber comes one question to all members later. Without a quorum the subscriber asks twice a second, and after the report every 2 s. The wait stands still while that partition is paused. It caused [NEW-CLIENT-81](bug-new-client-81.md).
 

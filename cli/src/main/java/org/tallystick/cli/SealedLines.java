@@ -77,6 +77,8 @@ final class SealedLines {
                 "Left " + SafeText.count(count, "message") + " sealed, because " + SafeText.printable(reason) + ".\n"));
         return sealedByReason.isEmpty()
                 ? text.toString()
-                : text + "A member that reads their topic can open them with `tally recover open`.\n";
+                : text
+                        + "A member that reads their topic can open them with `tally recover open`. If its authority key has"
+                        + " changed, it adds --earlier-authority for each key that it had before.\n";
     }
 }

@@ -2,7 +2,6 @@ package org.tallystick.client.engine;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -121,13 +120,11 @@ public final class LogQueries {
                             || place.partition() != position.batch().partition()) {
                         throw span.possiblyStale() ? tooFew(place) : lost.diverged();
                     }
-                    var trimPoint = new AtomicReference<>(span.start());
                     CompletableFuture<Optional<VerifiedRange>> found =
                             offset < span.start().nextOffset()
                                     ? CompletableFuture.completedFuture(Optional.empty())
-                                    : lookUp(place, offset, lost::isJudgedBy, trimPoint::set);
-                    return found.thenApply(range -> lost.placeIn(
-                            range.orElseThrow(() -> lost.behind(Objects.requireNonNull(trimPoint.get())))));
+                                    : lookUp(place, offset, lost::isJudgedBy, trimPoint -> {});
+                    return found.thenApply(range -> lost.placeIn(range.orElseThrow(lost::expired)));
                 }));
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.KafkaSpan;
@@ -368,6 +369,11 @@ final class FetchBuffers {
                     }
                 }
                 case Feed.Unreadable unreadable -> stopAt(feed, unreadable);
+                // Its subscriber goes on by itself, or has another error. Meanwhile the consumer waits, as in any
+                // outage.
+                case ClientException error
+                when error.failure() == Failure.UNCONFIRMED ->
+                    LOG.warn("A consumer of {} must wait. {}", app.name(), error.getMessage());
                 case ClientException error
                 when error.position().isPresent() ->
                     onDiverged(error.position().get().topicPartition(), error);

@@ -19,6 +19,9 @@ class FetchBuffersTest {
     /** The name is not valid, so starting to read it fails before any client is needed. */
     private static final TopicPartition PARTITION = new TopicPartition("not valid", 0);
 
+    private static final Position AT_FIVE =
+            Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])));
+
     private final EmbeddedChannel connection = new EmbeddedChannel();
 
     @SuppressWarnings("NullAway")
@@ -52,11 +55,29 @@ class FetchBuffersTest {
         assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
     }
 
+    /** NEW-CORE-61. The next fetch finds the subscriber's verdict, or its next message. */
+    @Test
+    void aConsumerWhosePositionIsOnlyUnconfirmedIsNotStopped() {
+        PartitionBuffer buffer = buffers.at(PARTITION, 5);
+
+        buffers.live.onError(ClientException.unconfirmed(AT_FIVE));
+
+        assertThat(fetch(5)).isNotEqualTo(Errors.CORRUPT_MESSAGE);
+        assertThat(buffer.hasDiverged()).isFalse();
+    }
+
+    @Test
+    void aConsumerWhosePositionCannotBeVerifiedIsStopped() {
+        buffers.at(PARTITION, 5);
+
+        buffers.live.onError(ClientException.unconfirmed(AT_FIVE));
+        buffers.live.onError(new ClientException(Failure.UNVERIFIABLE, "trimmed", AT_FIVE));
+
+        assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
+    }
+
     private void divergeAtFive() {
         buffers.at(PARTITION, 5);
-        buffers.live.onError(new ClientException(
-                Failure.DIVERGED,
-                "lost",
-                Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])))));
+        buffers.live.onError(new ClientException(Failure.DIVERGED, "lost", AT_FIVE));
     }
 }

@@ -108,7 +108,11 @@ class FoldersMovedAsideTest {
 
             String asTheHolder = "rescue --out sealed.jsonl --authority " + exchange.files.authorityFile(3);
             assertThat(onNode(exchange, asTheHolder, 3).succeeded().out())
-                    .contains("Left 2 messages sealed", "has not given the key", "tally recover open");
+                    .contains(
+                            "Left 2 messages sealed",
+                            "has not given the key",
+                            "tally recover open",
+                            "--earlier-authority");
             assertThat(folder.resolve("sealed.jsonl")).content().doesNotContain("secret of");
             onNode(exchange, "rescue --out both.jsonl --authority " + exchange.files.authorityFile(0), 3)
                     .succeeded();

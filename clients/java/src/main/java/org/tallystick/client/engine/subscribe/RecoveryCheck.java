@@ -184,7 +184,7 @@ final class RecoveryCheck {
 
     private void stopUnlessItsMessagesAreKept(Assignment assignment, Divergence divergence) {
         LostPosition lost = LostPosition.of(trusted, divergence.position);
-        if (lost == null) {
+        if (lost == null || assignment.cursor.hasPassedLostMessages()) {
             stop(assignment, divergence.error);
         } else if (!divergence.looksForItsMessages) {
             divergence.looksForItsMessages = true;
@@ -200,7 +200,7 @@ final class RecoveryCheck {
                 } else if (error == null) {
                     stop(assignment, divergence.error);
                 } else if (error.getCause() instanceof ClientException why && why.failure() != Failure.UNAVAILABLE) {
-                    stop(assignment, why.failure() == Failure.UNVERIFIABLE ? why : divergence.error);
+                    stop(assignment, why.failure() == Failure.NO_SUCH_TOPIC ? divergence.error : why);
                 } else {
                     askAgainLater(divergence);
                 }

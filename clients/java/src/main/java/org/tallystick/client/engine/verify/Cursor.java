@@ -58,6 +58,11 @@ public final class Cursor {
 
     private long viewBeforeCheckpoints;
 
+    /** The last batch that it has seen to hold messages, which no position shows, and the earliest view known to cover that. */
+    private @Nullable ChainHead lastRead;
+
+    private long viewOfLastRead;
+
     /**
      * A jump to a trim point in the log of a later recovery. The hashes between are gone, so only what the recoveries kept shows
      * whether that log continues the place that was left.
@@ -367,10 +372,12 @@ public final class Cursor {
         for (Jump jump : uncheckedJumps) {
             Position from = jump.from;
             ChainHead left = from.batch();
-            if (jump.isReportedAsGap
-                    ? isLost(LeaderSchedule.recoveryOf(from.view()), left)
-                    : kept.mayGiveUp(from.view(), left.height(), left.hash())) {
+            if (isLost(LeaderSchedule.recoveryOf(from.view()), left)) {
                 throw divergedIn(kept.recovery(), from);
+            }
+            if (!jump.isReportedAsGap && kept.mayGiveUp(from.view(), left.height(), left.hash())) {
+                divergedInRecovery = kept.recovery();
+                throw trimmedInDoubt(from);
             }
         }
         uncheckedJumps.removeIf(jump -> jump.toRecovery <= kept.recovery());
@@ -379,6 +386,11 @@ public final class Cursor {
     /** True if it has jumped into the log of a recovery, and has yet to learn what that kept. */
     public boolean hasUncheckedJump() {
         return !uncheckedJumps.isEmpty();
+    }
+
+    /** True if a recovery has given up a batch that it has seen to hold messages, and so more than checkpoints. */
+    public boolean hasPassedLostMessages() {
+        return lastRead != null && isLost(LeaderSchedule.recoveryOf(viewOfLastRead), lastRead);
     }
 
     private boolean isLost(long certifiedInRecovery, ChainHead other) {
@@ -515,6 +527,11 @@ public final class Cursor {
         while (lastWithMessages > 0 && batches.get(lastWithMessages - 1).nextOffset() == last.nextOffset()) {
             lastWithMessages--;
         }
+        Batch read = batches.get(lastWithMessages);
+        if (read.header().firstOffset() < read.nextOffset()) {
+            lastRead = read.head();
+            viewOfLastRead = earliestViewOf(certifiedInView, read.height());
+        }
         if (lastWithMessages < batches.size() - 1) {
             pin(batches.get(lastWithMessages).head(), certifiedInView);
         }
@@ -598,6 +615,17 @@ public final class Cursor {
     /** True if it has since learnt what a later recovery kept. That may have brought the position back, so it must be checked anew. */
     public boolean isDivergenceOutdated() {
         return keptRecovery() > divergedInRecovery;
+    }
+
+    static ClientException trimmedInDoubt(Position position) {
+        return new ClientException(
+                Failure.UNVERIFIABLE,
+                "A recovery may have lost messages before offset " + position.nextOffset() + " of "
+                        + position.topicPartition()
+                        + " (see `tally recover list`). The log has been trimmed past them, so"
+                        + " nothing shows any more whether it has, or whether others have taken their offsets. Reading has"
+                        + " stopped. To get all that is left, start from the first message that is still kept.",
+                position);
     }
 
     static ClientException diverged(Position position) {

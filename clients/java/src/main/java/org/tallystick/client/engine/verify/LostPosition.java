@@ -67,8 +67,8 @@ public final class LostPosition {
     }
 
     /** Why reading ends if that batch has expired. */
-    public ClientException behind(Position trimPoint) {
-        return mayPrecedeIt(trimPoint.batch(), trimPoint.view()) ? unverifiable() : diverged();
+    public ClientException expired() {
+        return Cursor.trimmedInDoubt(position);
     }
 
     /** False also for a batch that was first logged after the loss. */
@@ -87,7 +87,7 @@ public final class LostPosition {
                 "A recovery gave up the batch that is pinned at offset " + position.nextOffset() + " of "
                         + position.topicPartition()
                         + ". It has kept as many messages, but nothing proves any more that they are the same. Nothing after"
-                        + " the position was read. If `tally recover list` shows no lost message there, start from its offset.",
+                        + " the position was read. See `tally recover list`. To miss nothing, start from an earlier position.",
                 position);
     }
 }

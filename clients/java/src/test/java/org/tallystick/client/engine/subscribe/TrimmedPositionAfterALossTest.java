@@ -34,7 +34,7 @@ class TrimmedPositionAfterALossTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLostPositionDivergesWhetherOrNotThereIsAGap(boolean hasGap) {
+    void aLostPositionStopsItWhetherOrNotThereIsAGap(boolean hasGap) {
         Position saved = loseTwoMessages();
         if (hasGap) {
             exchange.write(FIRST_ID, "missed");
@@ -42,7 +42,7 @@ class TrimmedPositionAfterALossTest {
 
         resumeAfterTrimming(saved);
 
-        assertDivergedAt(saved);
+        assertStoppedAt(saved, Failure.UNVERIFIABLE);
     }
 
     @Test
@@ -52,7 +52,18 @@ class TrimmedPositionAfterALossTest {
 
         resumeAfterTrimming(saved);
 
-        assertDivergedAt(saved);
+        assertStoppedAt(saved, Failure.UNVERIFIABLE);
+    }
+
+    /** One at the end of its batch could lie at a checkpoint. This one cannot. */
+    @Test
+    void aLostPositionWithinABatchHasDiverged() {
+        Position end = loseTwoMessages();
+        var saved = new Position(FIRST, end.nextOffset() - 1, end.batch(), end.view());
+
+        resumeAfterTrimming(saved);
+
+        assertStoppedAt(saved, Failure.DIVERGED);
     }
 
     @ParameterizedTest
@@ -103,7 +114,7 @@ class TrimmedPositionAfterALossTest {
 
         resumeAfterTrimming(saved);
 
-        assertDivergedAt(saved);
+        assertStoppedAt(saved, Failure.UNVERIFIABLE);
     }
 
     /** It is shown the trim point before it has heard of the recovery. */
@@ -135,7 +146,7 @@ class TrimmedPositionAfterALossTest {
 
         exchange.nodes.forEach(node -> node.isDown = false);
         exchange.runFor(20_000);
-        assertDivergedAt(saved);
+        assertStoppedAt(saved, Failure.UNVERIFIABLE);
     }
 
     @Test
@@ -150,7 +161,7 @@ class TrimmedPositionAfterALossTest {
 
         exchange.nodes.forEach(node -> node.isDown = false);
         exchange.runFor(10_000);
-        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNVERIFIABLE);
     }
 
     /** Each of them was saved after the first recovery, and the partition has since been idle. */
@@ -223,9 +234,9 @@ class TrimmedPositionAfterALossTest {
         exchange.runFor(10_000);
     }
 
-    private void assertDivergedAt(Position saved) {
+    private void assertStoppedAt(Position saved, Failure failure) {
         assertThat(app.texts()).isEmpty();
-        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(failure);
         assertThat(app.errors.get(0).position()).contains(saved);
     }
 
