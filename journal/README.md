@@ -315,6 +315,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-copies-and-relays](testing-copies-and-relays.md) | The fixes of the client and of the gateway's producers up to 68a3be164, with three finds. |
 | [testing-sessions-through-outages](testing-sessions-through-outages.md) | The fixes of groups and positions up to 9245613a2, with four finds. |
 | [testing-marks-of-plain-records](testing-marks-of-plain-records.md) | A short test of two fixes of the gateway at a62d6847c, with one find. |
+| [testing-errors-and-emptied-folders](testing-errors-and-emptied-folders.md) | The fixes of false errors and of recoveries from empty folders up to 29f6ad9fb, with six finds. |
 | [testing-marks-and-turnout](testing-marks-and-turnout.md) | The fixes of the node, of level 4 and of the console at ffc199268, with three finds, and second checks of changed tests. |
 | [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |
 | [testing-starts-and-leases](testing-starts-and-leases.md) | Where groups go on, and the readers' lease, at 3006891f7, with five finds. |
