@@ -185,6 +185,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
+| [closing-the-wrong-results](closing-the-wrong-results.md) | What became of the 31 wrong results, where the plan was wrong, and the runs on the merged fixes. | Holds |
 | [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
 | [two-stalls-of-a-rejoin](two-stalls-of-a-rejoin.md) | Two ways in which a wiped member could not rejoin an idle partition. | Holds |
 | [stories-with-costs](stories-with-costs.md) | Simulated machines whose work takes time, and how close they come to real ones. | Holds |

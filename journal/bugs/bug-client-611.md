@@ -13,6 +13,8 @@
 Two of 3,200 mixed seeds on 60a959a25 showed such a stop, and both fail on 4b8dffdf1 too. In 58000379 the members' clocks had jumped, and a dead predecessor's start was dated 1.4 s after the live one's.
 In 58000165 no clock stepped, but the clocks were apart. The predecessor's start was dated 1.4 s after the latest date that the live one's quorum allowed for its own.
 
+Seed 7100046 of 500 on 784482790 is another. Three of its four members had their clocks moved around the restart.
+
 **An attempt that failed.** A process that had never been acknowledged yielded to nobody. The marked test passed, and [LIB-206](bug-lib-206.md) and [CORE-1401](bug-core-1401.md) came back: a replaced process was logged after its successor, which is worse than a stop.
 
 **Why no fact replaces the clocks.** The plan was to order starts by a record in the member's brief registers. It was designed and not built, since every rule without clocks fails in a more ordinary case.

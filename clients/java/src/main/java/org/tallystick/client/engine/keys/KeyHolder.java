@@ -30,7 +30,7 @@ import org.tallystick.ledger.wire.ToNode;
 /** What one app holds for encrypted topics: its profile's pass or secrets, and the keys that nodes have handed it. */
 public final class KeyHolder {
     public static final String NO_PASS =
-            "this app's profile lacks a pass for encrypted topics, which comes with a profile from `tally credential issue`";
+            "this app's profile lacks a pass for the keys of encrypted topics, which comes with a profile from `tally credential issue`";
     public static final String OUTDATED_PASS =
             "this app's pass is not from an authority key that its member has announced and still uses. Run `tally keys announce`, or issue a new profile";
 
