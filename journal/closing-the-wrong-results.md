@@ -56,3 +56,18 @@ The host's delays decide these figures. The three calm runs show no cost beyond 
 | `sharing`, seed 57852 | 784482790 | It held: 87,475 acknowledged. |
 | `sealed`, seed 57852 | 784482790 | X4 failed. An app without a pass was rightly refused, but the error no longer spoke of a key. Its words were mended. All else held. |
 | The first starts of those two | | Void: they raced the third for the start cache. |
+| The full check | 0a5b00332 | Void. It was started with three lanes by mistake, and stopped after 18 minutes with no failure. |
+| The full check | 31d05598c | All 4,518 tests passed, in 14 min 15 s. That misses the aim of 13 minutes. |
+| `sealed` again, with that seed | 31d05598c | It held. |
+| The README's commands, its Java sample, kcat and the demo | 31d05598c | All exit 0. |
+| The scripts that had shown OUT-10 to -13, -15, -16, -19, the missing key and the rejected exports | 31d05598c | All nine exit 0. |
+
+The main job ran once each on 31d05598c, on seven nodes with the options above. That was on another machine than the runs in turn, so the figures do not compare with those.
+
+| Workload | Acknowledged | p99 of delivery | Slowest | Failed, undelivered or violations |
+|---|---|---|---|---|
+| `peak.yaml` | 1,829,822 | 21 ms | 62 ms | 0 |
+| `pause.yaml`, whose generator waited for cores in four of its seconds | 3,582,062 | 72 ms | 1,696 ms | 0 |
+| `liars.yaml` | 5,584,902 | 28 ms | 717 ms | 0 |
+
+The whole set of planted bugs, the promise check's other scenarios and its runs with seven members were not repeated.

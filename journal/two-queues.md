@@ -40,7 +40,7 @@ So the lanes ran out before the cores did. The recorded times add up to about 21
 | Only jobs with nodes wait for the start cache | The time in which no job runs after the build | 23 to 56 s | None |
 | 100 more jobs have a recorded time | Their place in the queue, and the JVMs that they share | | Not measured |
 
-By that arithmetic the check takes a little over 13 minutes with its build, less what the cache now saves. The two queues apply only to a whole full check
+By that arithmetic the check takes a little over 13 minutes with its build, less what the cache now saves. It then [took 14 min 15 s](closing-the-wrong-results.md#the-runs-on-the-merged-code). The two queues apply only to a whole full check
 from 16 cores on, so a machine of two cores still runs one job at a time.
 
 **The model's record** is a hash of its Promela files, its list of searches, its script and the versions of Spin and gcc. It is committed, since CI starts from a fresh clone.
