@@ -156,7 +156,7 @@ final class RosterCommand {
     private static void print(RosterFile draft, int member) {
         Roster roster = draft.roster();
         String name = roster.memberName(member);
-        boolean isFounder = roster.seatHistory().founders().get(member).name().equals(name);
+        boolean isFounder = roster.isHeldByAFounder(member);
         System.out.println("\n" + name
                 + (!isFounder
                         ? ", joined later"

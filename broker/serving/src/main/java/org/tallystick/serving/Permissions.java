@@ -61,8 +61,7 @@ final class Permissions {
         Roster roster = latestRoster.get();
         int epoch = slice.batch().header().epoch();
         int seat = slice.header().publisher().app().member();
-        return epoch <= roster.epoch()
-                && roster.seatHistory().holderIn(epoch, seat).name().equals(member);
+        return epoch <= roster.epoch() && roster.memberNameIn(epoch, seat).equals(member);
     }
 
     /**

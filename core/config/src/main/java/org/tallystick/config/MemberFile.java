@@ -92,7 +92,7 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
     /** A roster's file has only the founding groups. But the change that admitted a newcomer lists its nodes in the added ones too. */
     private List<NodeEntry> nodesOf(int place, Roster roster) {
         var byGroup = new TreeMap<Integer, NodeEntry>();
-        boolean isFounder = roster.seatHistory().holderIn(0, place).name().equals(member.name());
+        boolean isFounder = roster.isHeldByAFounder(place);
         for (Amendment amendment : roster.seatHistory().amendments()) {
             if (amendment.change().holder().name().equals(member.name())) {
                 amendment.change().nodes().stream()

@@ -58,9 +58,9 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         new RosterFile(roster, List.of()).write(file);
     }
 
-    /** The names of the members whose signatures it lacks. */
+    /** The names of the members of the founders' seats whose signatures it lacks. */
     public List<String> yetToSign() {
-        return IntStream.range(0, roster.members().size())
+        return IntStream.range(0, roster.seatHistory().founders().size())
                 .filter(member -> signatures.stream().noneMatch(signature -> signature.member() == member))
                 .mapToObj(roster::memberName)
                 .toList();

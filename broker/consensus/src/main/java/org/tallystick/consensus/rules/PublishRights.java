@@ -49,7 +49,7 @@ public final class PublishRights {
         if (slice.partition() == Catalog.GOVERNANCE_PARTITION
                 && catalog.level() >= FormatLevel.THIRD
                 && Enactment.in(slice)
-                        .filter(next -> next.leavesANodeToTheLeaverIn(catalog.roster()))
+                        .filter(next -> next.lacksANodeIn(catalog))
                         .isPresent()) {
             return false;
         }

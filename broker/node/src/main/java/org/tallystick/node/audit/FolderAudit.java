@@ -90,7 +90,8 @@ public final class FolderAudit {
     /** A folder states only its seat, so it may be that of any member who has held that. */
     private static String holdersOf(int seat, Roster roster) {
         return IntStream.rangeClosed(0, roster.epoch())
-                .mapToObj(epoch -> roster.seatHistory().holderIn(epoch, seat).name())
+                .filter(epoch -> roster.seatHistory().generationIn(epoch).hasSeat(seat))
+                .mapToObj(epoch -> roster.memberNameIn(epoch, seat))
                 .distinct()
                 .collect(Collectors.joining(" or its successor "));
     }

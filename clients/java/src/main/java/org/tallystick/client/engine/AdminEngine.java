@@ -160,9 +160,12 @@ public final class AdminEngine {
                                         .change()
                                         .equals(change))
                         .map(trusted.roster()::mergedWith),
-                catalog -> record.leavesANodeToTheLeaverIn(catalog.roster())
+                catalog -> record.lacksANodeIn(catalog)
                         ? "a group has been added since it was proposed, and a new member needs a node in every group"
-                        : record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
+                        : record.objectionIn(
+                                catalog.roster(),
+                                catalog.level(),
+                                catalog.head().timeMillis()));
     }
 
     /** Completes once the log holds the recovery, whoever has put it there. */

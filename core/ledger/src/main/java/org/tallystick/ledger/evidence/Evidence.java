@@ -80,9 +80,6 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
                 !first.votes().isEmpty()
                         && first.votes().size() == second.votes().size(),
                 "the two lists of signers differ");
-        int seats = verifier.roster().members().size();
-        int leader =
-                LeaderSchedule.leader(first.leaf().partition(), first.leaf().view(), seats);
         var culprits = new ArrayList<ProvenOffence.Culprit>();
         int previous = -1;
         for (int i = 0; i < first.votes().size(); i++) {
@@ -90,7 +87,9 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
             check(signer == second.votes().get(i).signer(), "the two lists of signers differ");
             check(signer > previous, "the signers are not in order");
             // Anybody else may have been shown one batch by the leader, and then the commitment of another by a quorum.
-            check(offence != Offence.TWO_PROPOSALS || signer == leader, "an honest follower may sign both votes");
+            check(
+                    offence != Offence.TWO_PROPOSALS || signer == verifier.leaderOf(group, first.leaf()),
+                    "an honest follower may sign both votes");
             culprits.add(culpritAt(i, verifier));
             previous = signer;
         }

@@ -6,6 +6,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
 
 /** A record of the governance log that adds the next group. Any app may submit it: the members' consent is in the charter. */
 public record AddGroup(Charter charter) implements Encodable {
@@ -21,12 +22,17 @@ public record AddGroup(Charter charter) implements Encodable {
             return "one of its keys is already in the roster, or has been retired. Make and sign another charter";
         }
         // A liar's proposal gains it nothing, since a group takes every member's consent.
+        Roster roster = catalog.roster();
         return catalog.decisions()
                 .pendingChanges()
-                .filter(change -> change.replacesAMemberOf(catalog.roster()))
+                .filter(change -> change.replacesAMemberOf(roster) || change.addsASeatTo(roster))
                 .findFirst()
-                .map(change -> "the replacement of " + catalog.roster().memberName(change.member())
-                        + " has been proposed, and would leave it its node there. Enact that first, or reject it")
+                .map(change -> (change.addsASeatTo(roster)
+                                ? "a seat for " + change.holder().name()
+                                        + " has been proposed, which would have no node there"
+                                : "the replacement of " + roster.memberName(change.member())
+                                        + " has been proposed, and would leave it its node there")
+                        + ". Enact that first, or reject it")
                 .orElse(null);
     }
 

@@ -95,13 +95,15 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
                         (member, key) ->
                                 Objects.requireNonNull(byMember.get(member)).isBy(key, plan, roster))
                 .stream()
+                .filter(epoch -> approvals.size()
+                        >= roster.seatHistory().generationIn(epoch).quorum())
                 .max();
     }
 
-    /** All that can be told without checking a signature. */
+    /** All that can be told without checking a signature. The group's first quorum is its smallest. */
     boolean namesAQuorumOf(Roster roster) {
         return plan.group() < roster.groups().size()
-                && approvals.size() >= roster.group(plan.group()).quorum()
+                && approvals.size() >= roster.generationOfKeys(plan.group(), 0).quorum()
                 && approvals.stream()
                         .allMatch(approval -> approval.member < roster.members().size()
                                 && plan.reporter(approval.member).isPresent());

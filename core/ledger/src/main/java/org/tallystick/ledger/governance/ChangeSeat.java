@@ -2,12 +2,15 @@ package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -21,8 +24,14 @@ import org.tallystick.ledger.roster.SeatChange;
 public record ChangeSeat(SeatChange change) implements Change {
     static final int TYPE = 32;
 
+    static final String NEEDS_FOURTH_LEVEL =
+            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level`";
+
     /** A proposal for a later one was malformed there, and so took no number. */
     private static final int LAST_EPOCH_OF_FIRST_LEVEL = 1000;
+
+    /** It is no member's name, so that a newcomer's is always shown. */
+    private static final String NONE = "(none)";
 
     @Override
     public String subject() {
@@ -37,10 +46,13 @@ public record ChangeSeat(SeatChange change) implements Change {
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         Roster roster = catalog.roster();
-        String objection = objectionIn(roster);
+        String objection = catalog.level() < FormatLevel.FOURTH && change.addsASeatTo(roster)
+                ? NEEDS_FOURTH_LEVEL
+                : objectionIn(roster);
         return objection != null
                 ? ChangeEffect.impossible(objection)
-                : ChangeEffect.of(null, differencesFrom(roster), () -> {});
+                : ChangeEffect.of(
+                        null, change.addsASeatTo(roster) ? newSeatIn(roster) : differencesFrom(roster), () -> {});
     }
 
     private @Nullable String objectionIn(Roster roster) {
@@ -52,6 +64,9 @@ public record ChangeSeat(SeatChange change) implements Change {
         if (change.nodes().stream()
                 .anyMatch(node -> node.group() >= roster.groups().size())) {
             return "it names a group that the exchange does not have";
+        }
+        if (change.addsASeatTo(roster)) {
+            return null;
         }
         List<Integer> rekeyed = change.nodes().stream()
                 .filter(node -> !node.entry()
@@ -68,6 +83,21 @@ public record ChangeSeat(SeatChange change) implements Change {
                 : null;
     }
 
+    private List<Difference> newSeatIn(Roster roster) {
+        Generation before = roster.generation();
+        Generation after = before.grownIn(change.epoch());
+        String name = change.holder().name();
+        var lines = new ArrayList<Difference>();
+        add(lines, "the roster's epoch, once this is enacted", roster.epoch(), change.epoch());
+        add(lines, "the number of members", before.size(), after.size());
+        add(lines, "the quorum", before.quorum(), after.quorum());
+        add(lines, "the members that may fail or lie", before.maxFaulty(), after.maxFaulty());
+        add(lines, "the holder of seat " + change.member(), NONE, name);
+        add(lines, "the authority key of " + name, NONE, change.holder().authority());
+        change.nodes().forEach(node -> addNode(lines, null, node));
+        return lines;
+    }
+
     private List<Difference> differencesFrom(Roster roster) {
         Member before = roster.members().get(change.member());
         Member after = change.holder();
@@ -82,20 +112,18 @@ public record ChangeSeat(SeatChange change) implements Change {
                     "valid",
                     change.keepsCredentials() ? "valid" : "void"));
         }
-        for (SeatChange.Node node : change.nodes()) {
-            NodeEntry old = roster.group(node.group()).node(change.member());
-            NodeEntry next = node.entry();
-            String of = " of " + after.name() + " in group " + node.group();
-            add(lines, "the signing key" + of, old.keys().signing(), next.keys().signing());
-            add(
-                    lines,
-                    "the agreement key" + of,
-                    old.keys().agreement(),
-                    next.keys().agreement());
-            add(lines, "the peer address" + of, old.peerAddress(), next.peerAddress());
-            add(lines, "the client address" + of, old.clientAddress(), next.clientAddress());
-        }
+        change.nodes().forEach(node -> addNode(lines, roster.group(node.group()).node(change.member()), node));
         return lines;
+    }
+
+    private void addNode(List<Difference> lines, @Nullable NodeEntry old, SeatChange.Node node) {
+        String of = " of " + change.holder().name() + " in group " + node.group();
+        BiConsumer<String, Function<NodeEntry, Object>> compare =
+                (what, part) -> add(lines, what + of, old == null ? NONE : part.apply(old), part.apply(node.entry()));
+        compare.accept("the signing key", entry -> entry.keys().signing());
+        compare.accept("the agreement key", entry -> entry.keys().agreement());
+        compare.accept("the peer address", NodeEntry::peerAddress);
+        compare.accept("the client address", NodeEntry::clientAddress);
     }
 
     /** A rival wrote the host names, and they are shown on a terminal. */

@@ -18,7 +18,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
@@ -96,11 +95,13 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
     }
 
     /**
-     * True if it replaces a member, and lists no node for a group that was added after it was signed. A verifier may not know that
+     * True if it brings a new member, and lists no node for a group that was added after it was signed. A verifier may not know that
      * group, so replicas must keep such a record out of the log.
      */
-    public boolean leavesANodeToTheLeaverIn(Roster roster) {
-        return change().replacesAMemberOf(roster)
+    public boolean lacksANodeIn(Catalog catalog) {
+        Roster roster = catalog.roster();
+        return (change().replacesAMemberOf(roster)
+                        || (catalog.level() >= FormatLevel.FOURTH && change().addsASeatTo(roster)))
                 && IntStream.range(roster.foundingGroups(), roster.groups().size())
                         .anyMatch(added -> change().nodeIn(added) == null);
     }
@@ -125,7 +126,8 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                 ByteReader.decode(batch.slices().get(0).records().toList().get(0), Enactment::read);
         require(batch.header().epoch() == roster.epoch(), "the enactment's batch is of another epoch");
 
-        String objection = enactment.objectionIn(roster, batch.header().timeMillis());
+        String objection = enactment.objectionIn(
+                roster, batch.header().level(), batch.header().timeMillis());
         if (objection != null) {
             throw new MalformedException(objection);
         }
@@ -138,8 +140,11 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                 proof));
     }
 
-    /** Why it would have no effect in a batch of that time, or null if it would have one. */
-    public @Nullable String objectionIn(Roster roster, long timeMillis) {
+    /** Why it would have no effect in a batch of that level and time, or null if it would have one. */
+    public @Nullable String objectionIn(Roster roster, int level, long timeMillis) {
+        if (level < FormatLevel.FOURTH && change().addsASeatTo(roster)) {
+            return ChangeSeat.NEEDS_FOURTH_LEVEL;
+        }
         try {
             roster.requireProvable(change());
         } catch (MalformedException e) {
@@ -148,7 +153,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         if (timeMillis > motion.expiresAtMillis()) {
             return "the proposal has expired";
         }
-        int quorum = roster.group(GroupTree.ROOT).quorum();
+        int quorum = roster.generation().quorum();
         return isApprovedIn(roster) ? null : "it takes the approval of " + quorum + " members' present authority keys";
     }
 
@@ -159,7 +164,10 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         }
         List<Member> members = roster.seatHistory().membersIn(change().epoch() - 1);
         Digest digest = motion.digest();
-        return approvals.size() >= roster.group(GroupTree.ROOT).quorum()
+        return approvals.size()
+                        >= roster.seatHistory()
+                                .generationIn(change().epoch() - 1)
+                                .quorum()
                 && approvals.stream().map(MotionVote::member).distinct().count() == approvals.size()
                 && approvals.stream()
                         .allMatch(motionVote -> motionVote.approves()

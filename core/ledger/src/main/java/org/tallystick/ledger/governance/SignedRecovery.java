@@ -21,12 +21,13 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
         return inUse > roster.group(group).maxFaulty() && wasSignedByAQuorum(roster, group) ? inUse : 0;
     }
 
-    /** With keys of any epoch. */
+    /** With keys of any epoch, and by the quorum of the members among whom it was planned. */
     public boolean wasSignedByAQuorum(Roster roster, int group) {
         RecoveryPlan plan = approved.plan();
         return plan.group() == group
                 && plan.number() == bases.number()
-                && approved.approvals().size() >= roster.group(group).quorum()
+                && approved.approvals().size()
+                        >= roster.generationOfKeys(group, bases.keyEpoch()).quorum()
                 && bases.digest().equals(plan.bases())
                 && approved.approvals().stream().allMatch(approval -> approval.wasEverValidFor(plan, roster));
     }

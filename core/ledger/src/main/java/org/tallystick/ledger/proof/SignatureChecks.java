@@ -12,6 +12,7 @@ import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Roster;
@@ -22,7 +23,7 @@ final class SignatureChecks {
      * What is known of the keys behind a quorum's votes.
      *
      * @param retired how many of them the roster no longer lists
-     * @param through the last epoch in which none was retired
+     * @param through the last epoch in which none was retired, and their quorum still was one
      */
     record Age(int retired, int through) {}
 
@@ -47,9 +48,20 @@ final class SignatureChecks {
         return roster.firstGroup(number);
     }
 
+    /** The members who vote in that view of the group. */
+    Generation generationOf(int group, long view) throws InvalidProofException {
+        Generation generation = roster.seatHistory().generationOfView(view);
+        if (generation == null) {
+            throw new InvalidProofException("the view is of more members than the roster has");
+        }
+        // Nothing marks an added group's first keys as later than the smaller quorums before its charter.
+        check(generation.size() >= firstGroup(group).size(), "the view is of fewer members than the group began with");
+        return generation;
+    }
+
     /** Checks all but the signatures, and returns the bundle that they must be for. */
-    private BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
-        check(proof.votes().size() >= firstGroup(group).quorum(), "too few members voted");
+    private static BundleId checkVoters(Generation generation, QuorumProof proof) throws InvalidProofException {
+        check(proof.votes().size() >= generation.quorum(), "too few members voted");
         MerklePath path = proof.path();
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
@@ -57,7 +69,7 @@ final class SignatureChecks {
         long signers = 0;
         for (int i = 0; i < votes.size(); i++) {
             int signer = votes.signer(i);
-            check(signer < roster.members().size(), "the signer is not a member");
+            check(generation.hasSeat(signer), "the signer is not a member");
             check((signers & 1L << signer) == 0, "a member is counted twice");
             signers |= 1L << signer;
             check(votes.supports(i, path.index()), "a vote leaves this batch out");
@@ -67,7 +79,14 @@ final class SignatureChecks {
 
     /** @param likelyEpoch whose keys to try first */
     Age verifyQuorum(int group, QuorumProof proof, int likelyEpoch) throws InvalidProofException {
-        BundleId bundle = checkVoters(group, proof);
+        Generation generation = generationOf(group, proof.leaf().view());
+        Age age = verifyKeys(group, proof, checkVoters(generation, proof), likelyEpoch);
+        int lastEpoch = roster.seatHistory().lastEpochOf(generation);
+        return age.through <= lastEpoch ? age : new Age(age.retired, lastEpoch);
+    }
+
+    private Age verifyKeys(int group, QuorumProof proof, BundleId bundle, int likelyEpoch)
+            throws InvalidProofException {
         Votes votes = proof.votes();
         Group nodes = firstGroup(group);
         ProofCache.Subject known = votes.validFor;
@@ -129,10 +148,9 @@ final class SignatureChecks {
             int group, int signer, Signature signature, int likelyEpoch, IntFunction<byte[]> message)
             throws InvalidProofException {
         check(signer < roster.members().size(), "the signer is not a member");
-        List<KeyPeriod> keys =
-                roster.seatHistory().keyPeriods(group, signer, firstGroup(group).node(signer));
+        List<KeyPeriod> keys = roster.seatHistory().keyPeriods(group, signer, firstGroup(group));
         int likely = 0;
-        while (keys.get(likely).from() > likelyEpoch) {
+        while (likely < keys.size() - 1 && keys.get(likely).from() > likelyEpoch) {
             likely++;
         }
         for (int step = 0; step < keys.size(); step++) {

@@ -103,6 +103,11 @@ public final class Verifier {
         return signatureChecks.verifyVote(group, proof.phase(), bundle, vote, likelyEpoch);
     }
 
+    /** The seat that leads a partition of the group in that view, however many members there have been since. */
+    public int leaderOf(int group, Leaf leaf) throws InvalidProofException {
+        return signatureChecks.generationOf(group, leaf.view()).leader(leaf.partition(), leaf.view());
+    }
+
     /** The member that brought this node key. A successor answers for none that its predecessor has kept. */
     public String ownerOf(int group, KeyPeriod key, int member) {
         Charter added = charter != null && charter.number() == group ? charter : roster.charterOf(group);
@@ -249,7 +254,7 @@ public final class Verifier {
         checkSubject(header, hash, proof);
         SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
         check(age.through() >= header.epoch(), "a key that signed it was retired before the batch's epoch");
-        boolean standsAlone = standsAlone(header, proof, age);
+        boolean standsAlone = standsAlone(proof, age);
         Anchor anchor = proof.anchor();
         if (anchor != null) {
             (standsAlone ? trustingRetiredKeys() : this).verifyAnchor(anchor, header, proof.leaf());
@@ -279,15 +284,16 @@ public final class Verifier {
             return proof;
         }
         SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
-        return standsAlone(header, proof, age) ? proof.bare() : proof;
+        return standsAlone(proof, age) ? proof.bare() : proof;
     }
 
-    /** Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is committed. */
-    private boolean standsAlone(BatchHeader header, QuorumProof proof, SignatureChecks.Age age)
-            throws InvalidProofException {
+    /**
+     * Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is committed. It is the present f,
+     * since today's liars may be a whole quorum of a smaller roster.
+     */
+    private boolean standsAlone(QuorumProof proof, SignatureChecks.Age age) {
         return trustsRetiredKeys
-                || proof.votes().size() - age.retired()
-                        > signatureChecks.firstGroup(header.group()).maxFaulty();
+                || proof.votes().size() - age.retired() > roster.generation().maxFaulty();
     }
 
     private void verifyAnchor(Anchor anchor, BatchHeader header, Leaf leaf) throws InvalidProofException {
@@ -321,9 +327,9 @@ public final class Verifier {
     }
 
     /**
-     * Checks that a quorum of distinct members of the group each voted for this very leaf. Retired keys count here.
+     * Checks that a quorum of the generation of its view each voted for this very leaf. Retired keys count here.
      *
-     * @return the last epoch in which none of the keys was retired
+     * @return the last epoch of that generation in which none of the keys was retired
      */
     public int verifyQuorum(int group, QuorumProof proof, int likelyEpoch) throws InvalidProofException {
         return signatureChecks.verifyQuorum(group, proof, likelyEpoch).through();

@@ -50,7 +50,7 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** The members of the epoch in which it was signed, whose nodes it lists. */
     public Optional<List<Member>> signersIn(Roster roster) {
-        if (!hasAllOf(roster.members())) {
+        if (signatures.size() != group.size()) {
             return Optional.empty();
         }
         byte[] message = message(roster.exchange());
@@ -60,6 +60,7 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
                         IntStream.range(0, group.size()).boxed(),
                         (member, key) -> CHECKED.verifies(key, message, signatures.get(member)))
                 .stream()
+                .filter(epoch -> roster.seatHistory().generationIn(epoch).size() == group.size())
                 .mapToObj(roster.seatHistory()::membersIn)
                 .findFirst();
     }

@@ -23,11 +23,19 @@ public record Group(List<NodeEntry> nodes) {
 
     /** How many members may lie: f. */
     public int maxFaulty() {
-        return (size() - 1) / 3;
+        return maxFaultyOf(size());
     }
 
     /** The fewest members such that any two such sets share an honest one. It is 2f+1 when there are 3f+1. */
     public int quorum() {
-        return (size() + maxFaulty()) / 2 + 1;
+        return quorumOf(size());
+    }
+
+    static int maxFaultyOf(int size) {
+        return (size - 1) / 3;
+    }
+
+    static int quorumOf(int size) {
+        return (size + maxFaultyOf(size)) / 2 + 1;
     }
 }

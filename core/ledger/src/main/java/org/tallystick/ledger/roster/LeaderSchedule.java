@@ -5,8 +5,13 @@ public final class LeaderSchedule {
     /** The highest number that a recovery can have. Each number owns a range of views, and one of partition IDs. */
     public static final int MAX_RECOVERY = 1_000;
 
-    /** Each recovery has its own 2^40 views. Honest members ask for a few views at a time, so they never use them up. */
+    /** Each recovery has its own 2^40 views. */
     private static final int VIEW_BITS_PER_RECOVERY = 40;
+
+    /** Of those, each {@link Generation} has 2^32. Honest members ask for a few views at a time, so they never use them up. */
+    private static final int VIEW_BITS_PER_GENERATION = 32;
+
+    private static final int GENERATION_MASK = (1 << (VIEW_BITS_PER_RECOVERY - VIEW_BITS_PER_GENERATION)) - 1;
 
     private LeaderSchedule() {}
 
@@ -15,9 +20,19 @@ public final class LeaderSchedule {
         return view >> VIEW_BITS_PER_RECOVERY;
     }
 
+    /** The number of the {@link Generation} whose members vote in this view. */
+    public static int generationOf(long view) {
+        return (int) (view >> VIEW_BITS_PER_GENERATION) & GENERATION_MASK;
+    }
+
     /** The view in which a recovery puts every partition: the lowest of its own that the first choice leads. */
     public static long firstViewOf(int recovery, int size) {
-        return (((long) recovery << VIEW_BITS_PER_RECOVERY) + size - 1) / size * size;
+        return firstViewOf(recovery, 0, size);
+    }
+
+    static long firstViewOf(int recovery, int generation, int size) {
+        long lowest = ((long) recovery << VIEW_BITS_PER_RECOVERY) + ((long) generation << VIEW_BITS_PER_GENERATION);
+        return (lowest + size - 1) / size * size;
     }
 
     /** Every {@code size} consecutive views visit each member once, and the first choice leads at multiples of it. */

@@ -3,10 +3,22 @@ package org.tallystick.ledger.roster;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.crypto.VerifyingKey;
 
 /** One member's node in one group. */
 public record NodeEntry(PublicKeys keys, Address peerAddress, Address clientAddress) implements Encodable {
+    /**
+     * Stands for a later seat's node in a group whose charter is older than the seat, and whose change lists none there. The log has
+     * never added such a group. No signature is valid under its key, which is not of prime order.
+     */
+    static final NodeEntry NONE = new NodeEntry(
+            new PublicKeys(
+                    new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES])),
+            new Address("none.invalid", 1),
+            new Address("none.invalid", 1));
+
     static NodeEntry read(ByteReader in) {
         return new NodeEntry(PublicKeys.read(in), Address.read(in), Address.read(in));
     }

@@ -26,23 +26,34 @@ final class NodeHistory {
         }
     }
 
-    /** Newest first. */
-    List<KeyPeriod> keyPeriods(VerifyingKey first) {
+    /**
+     * Newest first.
+     *
+     * @param first the key that it was founded or chartered with, or null if its seat is younger than its group
+     */
+    List<KeyPeriod> keyPeriods(@Nullable VerifyingKey first) {
         List<KeyPeriod> known = periods;
-        if (known == null || !known.get(known.size() - 1).key().equals(first)) {
+        if (known == null || !beginsWith(known.get(known.size() - 1), first)) {
             known = periodsAfter(first);
             periods = known;
         }
         return known;
     }
 
-    private List<KeyPeriod> periodsAfter(VerifyingKey first) {
+    private static boolean beginsWith(KeyPeriod oldest, @Nullable VerifyingKey first) {
+        return oldest.from() == 0 ? oldest.key().equals(first) : first == null;
+    }
+
+    private List<KeyPeriod> periodsAfter(@Nullable VerifyingKey first) {
         var changes = new ArrayDeque<NodeHistory>();
         for (NodeHistory change = this; change != null; change = change.earlier) {
             changes.addFirst(change);
         }
         var all = new ArrayDeque<KeyPeriod>();
-        KeyPeriod present = KeyPeriod.first(first);
+        NodeHistory oldest = changes.getFirst();
+        KeyPeriod present = first != null
+                ? KeyPeriod.first(first)
+                : new KeyPeriod(oldest.entry.keys().signing(), oldest.epoch, KeyPeriod.UNENDED, 0);
         for (NodeHistory change : changes) {
             VerifyingKey key = change.entry.keys().signing();
             if (!key.equals(present.key())) {

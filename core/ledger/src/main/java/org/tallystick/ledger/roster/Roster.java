@@ -12,7 +12,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 
 /**
  * Who runs the exchange, with which keys, and who did before. It is the only thing a client has to trust. It grows in two
- * ways, which a verifier may learn of in either order: charters add groups, and amendments change seats.
+ * ways, which a verifier may learn of in either order: charters add groups, and amendments change or add seats.
  */
 public final class Roster {
     /** Then no limit follows from the disks. It is for exchanges that have none, as in a simulation. */
@@ -65,7 +65,7 @@ public final class Roster {
         this.firstGroups = List.copyOf(firstGroups);
         this.charters = List.copyOf(charters);
         members = seatHistory.membersIn(seatHistory.epoch());
-        groups = seatHistory.epoch() == 0
+        groups = seatHistory.epoch() == 0 && charters.isEmpty()
                 ? this.firstGroups
                 : IntStream.range(0, firstGroups.size())
                         .mapToObj(group -> seatHistory.amend(group, firstGroups.get(group)))
@@ -97,7 +97,9 @@ public final class Roster {
         List<Group> grown =
                 Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
         require(
-                seatHistory.firstKeysWith(grown).size() == members.size() * (1 + grown.size()),
+                seatHistory.firstKeysWith(grown).size()
+                        == seatHistory.founders().size()
+                                + grown.stream().mapToInt(Group::size).sum(),
                 "a key appears twice in the roster");
         return new Roster(
                 exchange,
@@ -185,6 +187,19 @@ public final class Roster {
         return seatHistory;
     }
 
+    public Generation generation() {
+        return seatHistory.generation();
+    }
+
+    /**
+     * The generation of a group while that was its {@link #keyEpoch(int)}. Each new seat brings a key into every group, but an added
+     * group's first keys count from epoch 0, whenever it was chartered.
+     */
+    public Generation generationOfKeys(int group, int keyEpoch) {
+        int chartered = seatHistory.firstGenerationOf(firstGroups.get(group)).firstEpoch();
+        return seatHistory.generationIn(Math.max(keyEpoch, chartered));
+    }
+
     public List<Member> members() {
         return members;
     }
@@ -218,7 +233,7 @@ public final class Roster {
 
     /** The keys that a node has had, newest first. */
     public List<KeyPeriod> keyPeriods(int group, int member) {
-        return seatHistory.keyPeriods(group, member, firstGroups.get(group).node(member));
+        return seatHistory.keyPeriods(group, member, firstGroups.get(group));
     }
 
     /** The epoch in which the node's present key came in. */
@@ -241,7 +256,17 @@ public final class Roster {
 
     /** The seat's present holder. For anything that is in a log, use {@link #memberNameIn}. */
     public String memberName(int member) {
-        return members.get(member).name();
+        return member < members.size() ? members.get(member).name() : nameOfNobody(member);
+    }
+
+    /** A catalog may lag behind the roster of its node. No member can have such a name, so it has no rights. */
+    private static String nameOfNobody(int seat) {
+        return "(seat " + seat + ")";
+    }
+
+    /** True if the seat is still that of the member which founded the exchange in it. */
+    public boolean isHeldByAFounder(int member) {
+        return memberName(member).equals(memberNameIn(0, member));
     }
 
     /** The present holders, by seat. */
@@ -251,7 +276,9 @@ public final class Roster {
 
     /** Who held the seat when a batch of this epoch was logged. A successor answers for none of it. */
     public String memberNameIn(int epoch, int member) {
-        return seatHistory.holderIn(Math.min(epoch, epoch()), member).name();
+        return seatHistory.generationIn(epoch).hasSeat(member)
+                ? seatHistory.holderIn(Math.min(epoch, epoch()), member).name()
+                : nameOfNobody(member);
     }
 
     @Override

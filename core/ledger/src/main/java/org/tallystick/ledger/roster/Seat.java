@@ -11,6 +11,11 @@ public record Seat(Roster roster, int groupId, int member) {
         return groupId == 0;
     }
 
+    /** It is the same for the life of a node, which starts again when the number of members changes. */
+    public Generation generation() {
+        return roster.generation();
+    }
+
     public int size() {
         return roster.members().size();
     }

@@ -9,7 +9,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
 /**
- * What begins an epoch: new keys, machines or a new holder for one seat. The number of seats never changes.
+ * What begins an epoch: new keys, machines or a new holder for one seat. If it names the seat after the last, it adds that one.
  *
  * @param holder the seat's member from then on. It may be the same
  * @param keepsCredentials whether apps may go on using what the seat's earlier authority keys have issued
@@ -48,6 +48,11 @@ public record SeatChange(int epoch, int member, Member holder, boolean keepsCred
         return epoch == roster.epoch() + 1
                 && member < roster.members().size()
                 && !holder.name().equals(roster.memberName(member));
+    }
+
+    /** True if it would be that roster's next change, and brings one more member. */
+    public boolean addsASeatTo(Roster roster) {
+        return epoch == roster.epoch() + 1 && member == roster.members().size();
     }
 
     /** Null if the seat's node in that group stays as it is. */

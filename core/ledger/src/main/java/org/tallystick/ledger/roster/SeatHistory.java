@@ -34,11 +34,14 @@ public final class SeatHistory {
      * @param holders those of its changes that bring another holder or void its credentials, oldest first
      * @param nodes by group, the last change of its node there
      */
-    private record SeatChanges(List<SeatChange> holders, Map<Integer, NodeHistory> nodes) {}
+    private record SeatChanges(List<SeatChange> holders, Map<Integer, NodeHistory> nodes) {
+        static final SeatChanges NONE = new SeatChanges(List.of(), Map.of());
+    }
 
     private final List<Member> founders;
     private final List<Amendment> amendments;
     private final List<SeatChanges> seats;
+    private final List<Generation> generations;
     private final Digest digest;
     private final long proofBytes;
 
@@ -48,7 +51,8 @@ public final class SeatHistory {
     SeatHistory(List<Member> founders) {
         this.founders = List.copyOf(founders);
         amendments = List.of();
-        seats = Collections.nCopies(founders.size(), new SeatChanges(List.of(), Map.of()));
+        seats = Collections.nCopies(founders.size(), SeatChanges.NONE);
+        generations = List.of(new Generation(0, 0, founders.size()));
         digest = Accumulator.EMPTY_ROOT;
         proofBytes = 0;
         namedSince = new ConcurrentHashMap<>(0);
@@ -67,14 +71,19 @@ public final class SeatHistory {
         namedSince = before.namedSince;
         keysOf(change).forEach(key -> namedSince.merge(key, change.epoch(), Math::min));
 
-        SeatChanges seat = before.seats.get(change.member());
+        boolean addsASeat = change.member() == before.seats.size();
+        generations = addsASeat
+                ? followedBy(before.generations, before.generation().grownIn(change.epoch()))
+                : before.generations;
+        SeatChanges seat = before.changesOf(change.member());
         var nodes = new HashMap<>(seat.nodes);
         for (SeatChange.Node node : change.nodes()) {
             nodes.put(node.group(), new NodeHistory(nodes.get(node.group()), node.entry(), last));
         }
-        boolean keepsHolder =
-                change.keepsCredentials() && change.holder().equals(before.holderIn(before.epoch(), change.member()));
-        seats = new ArrayList<>(before.seats);
+        boolean keepsHolder = !addsASeat
+                && change.keepsCredentials()
+                && change.holder().equals(before.holderIn(before.epoch(), change.member()));
+        seats = new ArrayList<>(addsASeat ? followedBy(before.seats, seat) : before.seats);
         seats.set(
                 change.member(), new SeatChanges(keepsHolder ? seat.holders : followedBy(seat.holders, change), nodes));
     }
@@ -84,6 +93,19 @@ public final class SeatHistory {
         all.addAll(earlier);
         all.add(next);
         return Collections.unmodifiableList(all);
+    }
+
+    /** A catalog may lag behind the roster of its node, and so be asked about a seat that it does not have yet. */
+    private SeatChanges changesOf(int member) {
+        return member < seats.size() ? seats.get(member) : SeatChanges.NONE;
+    }
+
+    private @Nullable Member founderOf(int member) {
+        return member < founders.size() ? founders.get(member) : null;
+    }
+
+    private boolean isFoundingKeyOf(int member, VerifyingKey authority) {
+        return member < founders.size() && founders.get(member).authority().equals(authority);
     }
 
     SeatHistory with(Amendment next) {
@@ -115,6 +137,40 @@ public final class SeatHistory {
         return amendments.size();
     }
 
+    /** By number. The last is the present one. */
+    public List<Generation> generations() {
+        return generations;
+    }
+
+    public Generation generation() {
+        return generations.get(generations.size() - 1);
+    }
+
+    public Generation generationIn(int epoch) {
+        int number = generations.size() - 1;
+        while (generations.get(number).firstEpoch() > epoch) {
+            number--;
+        }
+        return generations.get(number);
+    }
+
+    /** Null if the view is of a later roster than this one, or made up. */
+    public @Nullable Generation generationOfView(long view) {
+        int number = LeaderSchedule.generationOf(view);
+        return number < generations.size() ? generations.get(number) : null;
+    }
+
+    /** The generation in which a group with these first nodes was founded or chartered, or the present one if that is yet to come. */
+    public Generation firstGenerationOf(Group first) {
+        return generations.get(Math.min(first.size() - founders.size(), generations.size() - 1));
+    }
+
+    /** For the present generation it is the present epoch. */
+    public int lastEpochOf(Generation generation) {
+        int next = generation.number() + 1;
+        return next < generations.size() ? generations.get(next).firstEpoch() - 1 : epoch();
+    }
+
     /** The epoch of a new batch that is judged under this much of the governance log. */
     public int epochAt(long governanceHeight) {
         int epoch = amendments.size();
@@ -139,7 +195,7 @@ public final class SeatHistory {
     }
 
     public List<Member> membersIn(int epoch) {
-        return IntStream.range(0, founders.size())
+        return IntStream.range(0, generationIn(epoch).size())
                 .mapToObj(member -> holderIn(epoch, member))
                 .toList();
     }
@@ -152,17 +208,19 @@ public final class SeatHistory {
         var epochs = new BitSet();
         epochs.set(0, epoch() + 1);
         members.sorted(Comparator.comparingInt(
-                        member -> seats.get(member).holders.size()))
+                        member -> changesOf(member).holders.size()))
                 .forEachOrdered(member -> {
                     var verdicts = new HashMap<VerifyingKey, Boolean>();
-                    List<SeatChange> holders = seats.get(member).holders;
+                    List<SeatChange> holders = changesOf(member).holders;
                     int until = epoch() + 1;
                     for (int i = holders.size() - 1; i >= -1 && !epochs.isEmpty(); i--) {
                         int from = i < 0 ? 0 : holders.get(i).epoch();
-                        VerifyingKey key =
-                                (i < 0 ? founders.get(member) : holders.get(i).holder()).authority();
+                        Member holder =
+                                i < 0 ? founderOf(member) : holders.get(i).holder();
                         if (epochs.previousSetBit(until - 1) >= from
-                                && !verdicts.computeIfAbsent(key, any -> hasSigned.test(member, key))) {
+                                && (holder == null
+                                        || !verdicts.computeIfAbsent(
+                                                holder.authority(), key -> hasSigned.test(member, key)))) {
                             epochs.clear(from, until);
                         }
                         until = from;
@@ -171,7 +229,7 @@ public final class SeatHistory {
         return epochs;
     }
 
-    /** Who held the seat in that epoch. */
+    /** Who held the seat in that epoch, which must have had it. */
     public Member holderIn(int epoch, int member) {
         Objects.checkIndex(epoch, epoch() + 1);
         List<SeatChange> holders = seats.get(member).holders;
@@ -205,33 +263,39 @@ public final class SeatHistory {
         return authorities(member, epoch, false);
     }
 
-    /** By seat, the epoch in which its present holder got it. */
+    /** By seat, the epoch in which its present holder got it. It is 0 for the seats that are yet to be added. */
     public int[] firstEpochsOfHolders() {
-        return IntStream.range(0, founders.size())
-                .map(seat -> firstEpochOf(
-                        seat, authoritiesOf(holderIn(epoch(), seat).name()).get(0)))
+        return IntStream.range(0, Group.MAX_SIZE)
+                .map(seat -> seat >= seats.size()
+                        ? 0
+                        : firstEpochOf(
+                                seat,
+                                authoritiesOf(holderIn(epoch(), seat).name()).get(0)))
                 .toArray();
     }
 
     /** The epoch in which the seat got this authority key, which must be one that it has had. */
     public int firstEpochOf(int member, VerifyingKey authority) {
-        return founders.get(member).authority().equals(authority)
+        return isFoundingKeyOf(member, authority)
                 ? 0
                 : admissionOf(member, authority).orElseThrow().change().epoch();
     }
 
     /** The change that gave the seat this authority key. Empty for its founding key, and for one that it never had. */
     Optional<Amendment> admissionOf(int member, VerifyingKey authority) {
-        return seats.get(member).holders.stream()
+        return changesOf(member).holders.stream()
                 .filter(change -> change.holder().authority().equals(authority))
                 .findFirst()
-                .filter(change -> !founders.get(member).authority().equals(authority))
+                .filter(change -> !isFoundingKeyOf(member, authority))
                 .map(change -> amendments.get(change.epoch() - 1));
     }
 
     private List<VerifyingKey> authorities(int member, int epoch, boolean takesAll) {
-        var keys = new ArrayList<>(List.of(founders.get(member).authority()));
-        for (SeatChange change : seats.get(member).holders) {
+        var keys = new ArrayList<VerifyingKey>();
+        if (member < founders.size()) {
+            keys.add(founders.get(member).authority());
+        }
+        for (SeatChange change : changesOf(member).holders) {
             if (change.epoch() > epoch) {
                 break;
             }
@@ -248,12 +312,17 @@ public final class SeatHistory {
         return keys;
     }
 
-    /** The keys of one node, newest first. */
-    public List<KeyPeriod> keyPeriods(int group, int member, NodeEntry first) {
-        NodeHistory changed = seats.get(member).nodes.get(group);
+    /** The keys of one node of the group with those first nodes, newest first. */
+    public List<KeyPeriod> keyPeriods(int group, int member, Group first) {
+        NodeHistory changed = changesOf(member).nodes.get(group);
         return changed == null
-                ? List.of(KeyPeriod.first(first.keys().signing()))
-                : changed.keyPeriods(first.keys().signing());
+                ? List.of(KeyPeriod.first(firstNodeOf(member, first).keys().signing()))
+                : changed.keyPeriods(
+                        member < first.size() ? first.node(member).keys().signing() : null);
+    }
+
+    private static NodeEntry firstNodeOf(int member, Group first) {
+        return member < first.size() ? first.node(member) : NodeEntry.NONE;
     }
 
     /** The last epoch that gave a node other keys or addresses, or 0. */
@@ -269,12 +338,10 @@ public final class SeatHistory {
 
     /** The group as it is now. */
     Group amend(int group, Group first) {
-        var nodes = new ArrayList<>(first.nodes());
+        var nodes = new ArrayList<NodeEntry>();
         for (int member = 0; member < seats.size(); member++) {
             NodeHistory changed = seats.get(member).nodes.get(group);
-            if (changed != null) {
-                nodes.set(member, changed.entry);
-            }
+            nodes.add(changed != null ? changed.entry : firstNodeOf(member, first));
         }
         return nodes.equals(first.nodes()) ? first : new Group(nodes);
     }
@@ -306,15 +373,19 @@ public final class SeatHistory {
         require(
                 change.epoch() == epoch() + 1,
                 "it would begin epoch " + change.epoch() + ", and the next is " + (epoch() + 1));
-        require(change.member() < founders.size(), "there is no such seat");
-        Member before = holderIn(epoch(), change.member());
+        require(change.member() <= seats.size(), "there is no such seat");
+        require(change.member() < Group.MAX_SIZE, "an exchange can have no more than 31 members");
+        Member before = change.member() < seats.size() ? holderIn(epoch(), change.member()) : null;
+        require(
+                before != null
+                        || IntStream.range(0, firstGroups.size()).allMatch(group -> change.nodeIn(group) != null),
+                "a new member needs a node of its own in every group");
         Member after = change.holder();
         Set<VerifyingKey> used = firstKeysWith(firstGroups);
         Predicate<VerifyingKey> isNew = key -> !isNamedByAChange(key) && used.add(key);
-        require(
-                after.authority().equals(before.authority()) || isNew.test(after.authority()),
-                "its authority key is not new");
-        if (!after.name().equals(before.name())) {
+        boolean keepsAuthority = before != null && after.authority().equals(before.authority());
+        require(keepsAuthority || isNew.test(after.authority()), "its authority key is not new");
+        if (before == null || !after.name().equals(before.name())) {
             require(
                     Stream.concat(
                                     founders.stream(),
@@ -323,7 +394,7 @@ public final class SeatHistory {
                             .noneMatch(member -> member.name().equals(after.name())),
                     "a member is or was named '" + after.name() + "'");
             require(
-                    !after.authority().equals(before.authority()) && !change.keepsCredentials(),
+                    !keepsAuthority && !change.keepsCredentials(),
                     "a new member needs its own authority key and credentials");
         }
         for (SeatChange.Node node : change.nodes()) {
@@ -336,11 +407,13 @@ public final class SeatHistory {
     }
 
     private @Nullable PublicKeys presentKeys(int group, int member, List<Group> firstGroups) {
-        NodeHistory changed = seats.get(member).nodes.get(group);
+        NodeHistory changed = changesOf(member).nodes.get(group);
         if (changed != null) {
             return changed.entry.keys();
         }
-        return group < firstGroups.size() ? firstGroups.get(group).node(member).keys() : null;
+        return group < firstGroups.size() && member < firstGroups.get(group).size()
+                ? firstGroups.get(group).node(member).keys()
+                : null;
     }
 
     /** The authority keys that the member of this name has had, oldest first. A name is never used twice. */
