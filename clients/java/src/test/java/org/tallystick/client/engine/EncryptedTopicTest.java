@@ -445,6 +445,29 @@ class EncryptedTopicTest {
     }
 
     @Test
+    void aPreparedPublisherSealsItsFirstMessageAtOnceAndNeverReadsTheLogFromItsStartAgain() {
+        ScriptedExchange.App teller = exchange.appOf(1, "teller");
+        exchange.await(teller.engine.prepareToPublish(TOPIC));
+        exchange.runFor(20_000);
+        var readFromHeights = new ArrayList<Long>();
+        exchange.nodes.forEach(node -> node.hears = request -> {
+            if (request instanceof ToNode.Subscribe subscribe) {
+                subscribe.after().forEach(start -> readFromHeights.add(start.height()));
+            }
+            return request;
+        });
+        PublisherEngine prepared = teller.publisher();
+
+        exchange.await(prepared.send(text("first")));
+        assertThat(readFromHeights).isEmpty();
+
+        exchange.createTopic("noise", 1);
+        exchange.runFor(70_000);
+        exchange.await(prepared.send(text("after the lease")));
+        assertThat(readFromHeights).isNotEmpty().doesNotContain(0L);
+    }
+
+    @Test
     void otherCommandsInTheLogMakeABusyPublisherAskNoQuorum() {
         send("first");
         var asked = new AtomicInteger();

@@ -11,6 +11,8 @@ import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.config.TopicKeyring;
@@ -87,9 +89,11 @@ class SecondGovernanceLogTest {
         Catalog rivals = second.log.catalog;
         ScriptedExchange.App app = second.appOf(1, "payer", new SecretTopics(SECRET, "member-0"));
         var publisher = app.publisher();
-        second.await(publisher.send(OutgoingMessage.ofText(news.name(), "hello")));
+        second.await(second.appOf(3, "author").publisher().send(OutgoingMessage.ofText(news.name(), "hello")));
+        app.subscriber().seek(new TopicPartition(news.name(), 0), Start.beginning());
+        second.runUntil(() -> app.messages.size() == 1);
 
-        // By then the app has dropped the log that it had read, and it replays the other from the start.
+        // An app that has only read drops the log by then, and replays the other from the start.
         second.runFor(20_000);
         second.log.of(Catalog.GOVERNANCE_PARTITION).clear();
         second.log.of(Catalog.GOVERNANCE_PARTITION).addAll(real.log.of(Catalog.GOVERNANCE_PARTITION));

@@ -233,6 +233,11 @@ public final class GovernanceReader implements RouteUser {
         return history;
     }
 
+    /** For a client that will read on again and again. It would otherwise have to replay the whole log first. */
+    void keepCatalog() {
+        hasForgotten = true;
+    }
+
     /** The log is known to reach this height. */
     private void expect(long height) {
         provenHeight = Math.max(provenHeight, height);

@@ -109,6 +109,7 @@ public final class KeyLease {
 
     private void check(Consumer<Integer> then, Consumer<ClientException> failed) {
         long startMicros = scheduler.now();
+        topics.keepCatalogs();
         new NoLaterKeyCheck(
                         scheduler,
                         topics,

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -18,14 +20,15 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** What a client must know of a topic before it gives a message a partition there, and seals it or leaves it plain. */
 public final class PublishClearance {
-
+    private final Scheduler scheduler;
     private final TopicDirectory topics;
     private final int foundingGroups;
 
     /** The first partitions of the plain topics that are known not to have been lost when they were first used. */
     private final Set<Integer> knownToBePlain = new HashSet<>(2);
 
-    PublishClearance(TopicDirectory topics, int foundingGroups) {
+    PublishClearance(Scheduler scheduler, TopicDirectory topics, int foundingGroups) {
+        this.scheduler = scheduler;
         this.topics = topics;
         this.foundingGroups = foundingGroups;
     }
@@ -46,17 +49,9 @@ public final class PublishClearance {
                 name,
                 Scheduler.NEVER,
                 topic -> {
-                    KeyWatch watch = topic.isEncrypted() ? topics.keysOf(topic) : null;
-                    if (watch != null && !watch.lease.maySeal()) {
-                        watch.lease.await(
-                                () -> {
-                                    if (watch.isLost()) {
-                                        topics.onLost(topic.firstPartition());
-                                    }
-                                    again.run();
-                                },
-                                failed);
-                    } else if (watch == null && !knownToBePlain.contains(topic.firstPartition())) {
+                    if (topic.isEncrypted() && !topics.keysOf(topic).lease.maySeal()) {
+                        awaitLease(topic, again, failed);
+                    } else if (!topic.isEncrypted() && !knownToBePlain.contains(topic.firstPartition())) {
                         ruleOutALoss(topic, again, failed);
                     } else if (!topics.growth.isUpToDate(topic) && goesByKey.getAsBoolean()) {
                         topics.growth.catchUp(topic, again, failed);
@@ -69,11 +64,33 @@ public final class PublishClearance {
 
     /** Whatever fails here is tried again for the first message. */
     public void prepare(TopicLayout topic, Runnable then) {
-        if (topic.isEncrypted() || knownToBePlain.contains(topic.firstPartition())) {
+        if (isGiven(topic, false)) {
             then.run();
+        } else if (topic.isEncrypted()) {
+            // A lease waits for a quorum however long that takes.
+            Scheduler.Alarm goOn = scheduler.alarm(then);
+            goOn.setIn(SLOW_RETRY_MICROS);
+            Runnable end = () -> {
+                if (goOn.isSet()) {
+                    goOn.setIn(0);
+                }
+            };
+            awaitLease(topic, end, error -> end.run());
         } else {
             ruleOutALoss(topic, then, error -> then.run());
         }
+    }
+
+    private void awaitLease(TopicLayout topic, Runnable then, Consumer<ClientException> failed) {
+        KeyWatch watch = topics.keysOf(topic);
+        watch.lease.await(
+                () -> {
+                    if (watch.isLost()) {
+                        topics.onLost(topic.firstPartition());
+                    }
+                    then.run();
+                },
+                failed);
     }
 
     /** A liar can show a plain topic that a recovery has lost, and whose name an encrypted one has taken since. It would be sent plain text. */

@@ -123,8 +123,8 @@ public final class TopicDirectory {
         this.receipts = new ReceiptFactory(trusted);
         this.placements = new PlacementFetcher(scheduler, trusted);
         this.growth = new GrowthWatch(scheduler, trusted, this, routes.contact);
-        this.publishing =
-                new PublishClearance(this, trusted.roster().asFounded().groups().size());
+        this.publishing = new PublishClearance(
+                scheduler, this, trusted.roster().asFounded().groups().size());
         routes.whenGrown(growth::onNotice);
     }
 
@@ -716,6 +716,12 @@ public final class TopicDirectory {
                     scheduler.random().nextInt(1, trusted.roster().groups().size());
         }
         return follower(firstFollower);
+    }
+
+    /** A publisher that seals must follow the governance log for as long as it runs. */
+    void keepCatalogs() {
+        governance.keepCatalog();
+        followers.values().forEach(GovernanceReader::keepCatalog);
     }
 
     GovernanceReader follower(int group) {
