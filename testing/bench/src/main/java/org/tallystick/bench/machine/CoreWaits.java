@@ -69,7 +69,7 @@ public final class CoreWaits {
                 waited += wait;
                 if (times.ranNanos > before.ranNanos) {
                     var use = new ThreadUse(
-                            (times.ranNanos - before.ranNanos) / 1e9, (double) (times.runs - before.runs));
+                            (times.ranNanos - before.ranNanos) / 1e9, wait / 1e9, (double) (times.runs - before.runs));
                     byKind.merge(times.kind, use, ThreadUse::plus);
                 }
                 if (!HOUSEKEEPING.matcher(times.kind).lookingAt()) {

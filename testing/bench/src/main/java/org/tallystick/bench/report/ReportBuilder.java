@@ -274,7 +274,7 @@ public final class ReportBuilder {
     }
 
     private Map<String, RunReport.ThreadCost> threadCosts(List<HostResult.MemberSeries> members, long messages) {
-        var unused = new ThreadUse(0, 0);
+        var unused = new ThreadUse(0, 0, 0);
         double nodeSeconds = allAfterWarmup(members, _ -> 1);
         var costs = new TreeMap<String, RunReport.ThreadCost>();
         members.stream()

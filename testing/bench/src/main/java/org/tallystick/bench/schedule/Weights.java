@@ -6,10 +6,10 @@ import java.util.Collections;
 import java.util.random.RandomGenerator;
 
 /** A choice among numbered things, each with its own probability. */
-final class Weights {
+public final class Weights {
     private final double[] cumulative;
 
-    Weights(double[] weights) {
+    public Weights(double[] weights) {
         cumulative = weights.clone();
         Arrays.parallelPrefix(cumulative, Double::sum);
     }
@@ -28,7 +28,7 @@ final class Weights {
         return (cumulative[index] - (index == 0 ? 0 : cumulative[index - 1])) / total();
     }
 
-    int draw(RandomGenerator random) {
+    public int draw(RandomGenerator random) {
         double point = random.nextDouble() * total();
         int low = 0;
         int high = cumulative.length - 1;

@@ -32,7 +32,7 @@ class CoreWaitsTest {
                         0.75,
                         0.25,
                         0.75,
-                        Map.of("client", new ThreadUse(0.5, 0), "C2 CompilerThre", new ThreadUse(0.5, 7))));
+                        Map.of("client", new ThreadUse(0.5, 0.25, 0), "C2 CompilerThre", new ThreadUse(0.5, 0.5, 7))));
     }
 
     @Test

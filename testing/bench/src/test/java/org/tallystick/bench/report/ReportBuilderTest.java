@@ -155,7 +155,7 @@ class ReportBuilderTest {
                                                         m,
                                                         200_000,
                                                         600_000,
-                                                        Map.of("replica", new ThreadUse(m, 100))))))
+                                                        Map.of("replica", new ThreadUse(m, 0, 100))))))
                                 .toList(),
                         List.of(new HostResult.FaultRecord(
                                 0,
