@@ -89,7 +89,7 @@ public final class ClientEngine {
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());
         this.admin = new AdminEngine(scheduler, trusted, app, routes, topics, () -> newPublisher(forCommands));
-        this.rows = new RowAssigner(scheduler, app, admin, members.maxFaulty(), group -> statusOf(group, false));
+        this.rows = new RowAssigner(scheduler, app, admin, members::maxFaulty, group -> statusOf(group, false));
         this.queries = new LogQueries(scheduler, trusted, app, routes, topics);
     }
 

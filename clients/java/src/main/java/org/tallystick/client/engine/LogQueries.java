@@ -548,7 +548,6 @@ public final class LogQueries {
     /** Each round has an inquiry of its own, or a liar's word on a recovery would count once for each round. */
     private <I extends Inquiry> void askAll(
             Place place, Supplier<I> inquiries, int round, long untilMicros, CompletableFuture<Asked<I>> result) {
-        int quorum = trusted.members.quorum();
         I inquiry = inquiries.get();
         var heard = new BitSet();
         var refusing = new BitSet();
@@ -558,6 +557,7 @@ public final class LogQueries {
             return heard.get(member);
         };
         QuorumQuery.run(routes.main(place.group()), inquiry, check, answers -> {
+            int quorum = trusted.members.quorum();
             if (answers < quorum && heard.cardinality() >= quorum && mayAskAgain(round, untilMicros)) {
                 scheduler
                         .alarm(() -> askAll(place, inquiries, round + 1, untilMicros, result))

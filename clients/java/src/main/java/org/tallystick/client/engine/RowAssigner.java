@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
@@ -36,7 +37,7 @@ final class RowAssigner {
     private final Scheduler scheduler;
     private final AppId app;
     private final AdminEngine admin;
-    private final int maxFaulty;
+    private final IntSupplier maxFaulty;
     private final IntFunction<CompletableFuture<List<MemberStatus>>> statusOfGroup;
 
     private final Set<Integer> refusedPartitions = new LinkedHashSet<>(0);
@@ -48,7 +49,7 @@ final class RowAssigner {
             Scheduler scheduler,
             AppId app,
             AdminEngine admin,
-            int maxFaulty,
+            IntSupplier maxFaulty,
             IntFunction<CompletableFuture<List<MemberStatus>>> statusOfGroup) {
         this.scheduler = scheduler;
         this.app = app;
@@ -124,7 +125,7 @@ final class RowAssigner {
                     .map(MemberStatus::status)
                     .filter(status -> status != null && status.governanceHeight() < height)
                     .count();
-            if (behind <= maxFaulty) {
+            if (behind <= maxFaulty.getAsInt()) {
                 return admin.assign(command);
             }
             budgets.keySet().removeIf(placement -> placement.topic().equals(command.topic()));

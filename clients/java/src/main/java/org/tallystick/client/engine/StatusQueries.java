@@ -37,13 +37,12 @@ final class StatusQueries {
     /** It asks for the time, which costs a node nothing. A node's standing comes with its connection. */
     static CompletableFuture<Boolean> hasQuorum(Route route) {
         var result = new CompletableFuture<Boolean>();
-        int quorum = route.members.quorum();
         QuorumQuery.run(
                 route,
                 ToNode.ClockQuery::new,
                 (member, answer) -> route.linkTo(member).standing() == Standing.CURRENT,
-                quorum,
-                count -> result.complete(count >= quorum));
+                route.members::quorum,
+                count -> result.complete(count >= route.members.quorum()));
         return result;
     }
 
@@ -66,7 +65,7 @@ final class StatusQueries {
                     }
                     return answers.containsKey(member);
                 },
-                route.members.all().size(),
+                route.members::size,
                 count -> {
                     List<MemberStatus> all = route.members.all().stream()
                             .map(member -> new MemberStatus(

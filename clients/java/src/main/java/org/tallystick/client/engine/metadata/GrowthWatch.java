@@ -192,7 +192,7 @@ public final class GrowthWatch {
 
     private void askUntilShown(Route route, String topic, CompletableFuture<Void> done) {
         var answers = new Answers(route, topic);
-        QuorumQuery.run(route, questionAbout(topic), answers, route.members.maxFaulty() + 1, count -> {
+        QuorumQuery.run(route, questionAbout(topic), answers, () -> route.members.maxFaulty() + 1, count -> {
             if (count > route.members.maxFaulty()) {
                 answers.whenTaken(() -> done.complete(null));
             }
@@ -314,7 +314,7 @@ public final class GrowthWatch {
                 route,
                 questionAbout(topic.name()),
                 answers,
-                route.members.quorum(),
+                route.members::quorum,
                 count -> answers.whenTaken(() -> then.accept(topics.grown(topic))));
     }
 

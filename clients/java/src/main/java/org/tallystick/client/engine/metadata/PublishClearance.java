@@ -162,7 +162,7 @@ public final class PublishClearance {
                         && answer instanceof ToClient.Placed placed
                         && placed.proofs().stream()
                                 .anyMatch(proof -> topic.placements().contains(proof.placement())),
-                route.members.quorum(),
+                route.members::quorum,
                 answers -> {
                     if (answers >= route.members.quorum()) {
                         onKept.run();

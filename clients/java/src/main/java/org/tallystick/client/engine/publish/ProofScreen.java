@@ -19,6 +19,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.ToClient;
 
 /**
@@ -96,7 +97,7 @@ final class ProofScreen {
         // A slice that is signed for a recovery must not be denied on a proof which that recovery has lost.
         this.known = route.knownRecovery;
         this.ask = scheduler.alarm(this::ask);
-        this.heldBytes = new int[route.members.all().size()];
+        this.heldBytes = new int[Group.MAX_SIZE];
     }
 
     void hold(Link from, ToClient.Logged logged) {
@@ -117,10 +118,10 @@ final class ProofScreen {
         if (!held.isEmpty() && isOld(held.get(0))) {
             remove(this::isOld);
         }
-        if (heldBytes[placeOf(news)] >= MAX_HELD_BYTES) {
+        if (heldBytes[news.from.member] >= MAX_HELD_BYTES) {
             return;
         }
-        heldBytes[placeOf(news)] += news.bytes;
+        heldBytes[news.from.member] += news.bytes;
         held.add(news);
         if (isVouchedFor(held.stream().filter(news::showsTheSameAs).toList())) {
             pass(news::showsTheSameAs);
@@ -158,10 +159,6 @@ final class ProofScreen {
 
     private boolean isOld(Held one) {
         return scheduler.now() - one.cameAtMicros > TIMEOUT_MICROS;
-    }
-
-    private int placeOf(Held one) {
-        return route.members.all().indexOf(one.from.member);
     }
 
     private void ask() {
@@ -219,7 +216,7 @@ final class ProofScreen {
     private List<Held> remove(Predicate<Held> isChosen) {
         List<Held> chosen = held.stream().filter(isChosen).toList();
         held.removeIf(isChosen);
-        chosen.forEach(one -> heldBytes[placeOf(one)] -= one.bytes);
+        chosen.forEach(one -> heldBytes[one.from.member] -= one.bytes);
         return chosen;
     }
 }

@@ -68,7 +68,7 @@ public final class MemberClocks {
                     ToNode.ClockQuery::new,
                     (member, answer) -> answer instanceof ToClient.ClockReading reading
                             && readings.add(member, new QuorumTime.Reading(reading.dateMillis(), monotonicMillis())),
-                    route.members.quorum(),
+                    route.members::quorum,
                     answers -> {
                         if (take(route, readings.values(), askedAtMillis)) {
                             confirm(whenDone);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.roster.Group;
 
 /** Whose turn it is to be tried. Each goes to the back once it has been, so every member's turn comes (P6). */
 final class MemberRanking {
@@ -28,7 +29,7 @@ final class MemberRanking {
     MemberRanking(Scheduler scheduler, TrustedRoster trusted) {
         this.scheduler = scheduler;
         this.trusted = trusted;
-        this.marks = new Mark[trusted.roster().members().size()];
+        this.marks = new Mark[Group.MAX_SIZE];
         this.queue = new ArrayList<>(trusted.members.all());
         for (int i = queue.size() - 1; i > 0; i--) {
             Collections.swap(queue, i, scheduler.random().nextInt(i + 1));
@@ -36,6 +37,7 @@ final class MemberRanking {
     }
 
     void onTried(int member) {
+        addNewcomers();
         queue.removeIf(other -> other == member);
         queue.add(member);
     }
@@ -76,7 +78,14 @@ final class MemberRanking {
         return mark != null && mark.reason == Reason.LYING;
     }
 
+    private void addNewcomers() {
+        for (List<Integer> all = trusted.members.all(); queue.size() < all.size(); ) {
+            queue.add(scheduler.random().nextInt(queue.size() + 1), all.get(queue.size()));
+        }
+    }
+
     Stream<Integer> inTurn() {
+        addNewcomers();
         return queue.stream().sorted(Comparator.comparing(member -> !isClean(member)));
     }
 }

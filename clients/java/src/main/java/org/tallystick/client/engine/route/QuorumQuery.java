@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.MemberSet;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.QueryError;
@@ -40,7 +42,7 @@ public final class QuorumQuery {
     private final Scheduler.Alarm timeout;
     private final IntConsumer whenDone;
     private final AnswersByKey<Boolean> counted;
-    private final int quorum;
+    private final MemberSet members;
     private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
 
     /** By member, how to ask again one that was down or catching up. */
@@ -51,6 +53,7 @@ public final class QuorumQuery {
     /** The members that have yet to answer, or to fail, for the first time. */
     private final Set<Integer> outstanding = new HashSet<>();
 
+    private int knownMembers;
     private boolean isDone;
 
     private QuorumQuery(Route route, IntConsumer whenDone) {
@@ -59,7 +62,7 @@ public final class QuorumQuery {
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::onTimeout);
         this.askUnheard = scheduler.alarm(this::askUnheard);
-        this.quorum = route.members.quorum();
+        this.members = route.members;
     }
 
     /** Waits for a quorum of answers. */
@@ -75,22 +78,22 @@ public final class QuorumQuery {
     /** However many have answered, they count as less than a quorum while a recovery that one of them names is not settled. */
     private static void askForAQuorum(
             Route route, Inquiry inquiry, AnswerCheck check, boolean isPatient, IntConsumer whenDone) {
-        int quorum = route.members.quorum();
-        IntPredicate isEnough = answers -> answers - inquiry.dissenters() >= quorum;
+        IntPredicate isEnough = answers -> answers - inquiry.dissenters() >= route.members.quorum();
         ask(
                 route,
-                route.members.all(),
+                route.members::all,
                 inquiry::question,
                 check,
                 isEnough,
                 isPatient,
-                answers -> whenDone.accept(isEnough.test(answers) ? answers : Math.min(answers, quorum - 1)));
+                answers -> whenDone.accept(
+                        isEnough.test(answers) ? answers : Math.min(answers, route.members.quorum() - 1)));
     }
 
     /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
     public static void run(
-            Route route, LongFunction<ToNode> question, AnswerCheck check, int enough, IntConsumer whenDone) {
-        runUntil(route, question, check, answers -> answers >= enough, whenDone);
+            Route route, LongFunction<ToNode> question, AnswerCheck check, IntSupplier enough, IntConsumer whenDone) {
+        runUntil(route, question, check, answers -> answers >= enough.getAsInt(), whenDone);
     }
 
     /** @param isEnough is asked after each answer, and given the number so far */
@@ -100,7 +103,7 @@ public final class QuorumQuery {
             AnswerCheck check,
             IntPredicate isEnough,
             IntConsumer whenDone) {
-        ask(route, route.members.all(), question, check, isEnough, false, whenDone);
+        ask(route, route.members::all, question, check, isEnough, false, whenDone);
     }
 
     /** Goes on from an earlier question to all members, and asks only those whose answers are still missing. */
@@ -114,7 +117,7 @@ public final class QuorumQuery {
         var query = new QuorumQuery(route, whenDone);
         answered.stream().forEach(member -> query.counted.add(member, true));
         query.timeout.setIn(SLOW_RETRY_MICROS);
-        List<Integer> rest = route.members.all().stream()
+        Supplier<List<Integer>> rest = () -> route.members.all().stream()
                 .filter(member -> !answered.get(member))
                 .toList();
         query.askEach(route, rest, question, check, isEnough, false);
@@ -125,7 +128,7 @@ public final class QuorumQuery {
             Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
         List<Integer> few =
                 route.cheapestFirst().limit(route.members.maxFaulty() + 1).toList();
-        ask(route, few, question, check, answers -> answers == few.size(), false, whenDone);
+        ask(route, () -> few, question, check, answers -> answers == few.size(), false, whenDone);
     }
 
     /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
@@ -181,18 +184,19 @@ public final class QuorumQuery {
 
     private static void ask(
             Route route,
-            List<Integer> members,
+            Supplier<List<Integer>> whom,
             LongFunction<ToNode> question,
             AnswerCheck check,
             IntPredicate isEnough,
             boolean isPatient,
             IntConsumer whenDone) {
-        new QuorumQuery(route, whenDone).askEach(route, members, question, check, isEnough, isPatient);
+        new QuorumQuery(route, whenDone).askEach(route, whom, question, check, isEnough, isPatient);
     }
 
+    /** @param whom is asked again whenever an answer has come with proof of more members */
     private void askEach(
             Route route,
-            List<Integer> members,
+            Supplier<List<Integer>> whom,
             LongFunction<ToNode> question,
             AnswerCheck check,
             IntPredicate isEnough,
@@ -201,9 +205,13 @@ public final class QuorumQuery {
             finish();
             return;
         }
-        outstanding.addAll(members);
+        knownMembers = members.size();
+        List<Integer> unasked = whom.get().stream()
+                .filter(member -> !questionsByMember.containsKey(member))
+                .toList();
+        outstanding.addAll(unasked);
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
-        for (int member : members) {
+        for (int member : unasked) {
             askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
                 try {
                     if (!isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
@@ -217,6 +225,9 @@ public final class QuorumQuery {
                     }
                 } finally {
                     outstanding.remove(member);
+                    if (!isDone && members.size() > knownMembers) {
+                        askEach(route, whom, question, check, isEnough, isPatient);
+                    }
                     if (isEnough.test(answers()) || outstanding.isEmpty()) {
                         finish();
                     }
@@ -299,7 +310,7 @@ public final class QuorumQuery {
         long keptBack = questionsByMember.values().stream()
                 .filter(question -> question.isKeptBack(SLOW_RETRY_MICROS))
                 .count();
-        if (keptBack > 0 && answers() + keptBack >= quorum) {
+        if (keptBack > 0 && answers() + keptBack >= members.quorum()) {
             timeout.setIn(SLOW_RETRY_MICROS);
         } else {
             finish();

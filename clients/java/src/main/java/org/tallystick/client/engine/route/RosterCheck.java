@@ -112,6 +112,9 @@ public final class RosterCheck {
             }
             if (hasAQuorum() || heard.cardinality() == route.members.all().size()) {
                 finish.setIn(0);
+            } else if (!pingAll.isSet()) {
+                // The answer may have come with proof of more members.
+                route.members.all().forEach(this::ping);
             }
         }
 

@@ -60,7 +60,7 @@ public final class ForkReporter {
                     }
                     return true;
                 },
-                trusted.members.all().size(),
+                trusted.members::size,
                 answers -> {});
     }
 
@@ -79,7 +79,7 @@ public final class ForkReporter {
                 route,
                 id -> new ToNode.Accuse(id, found.evidence()),
                 (member, answer) -> answer instanceof ToClient.EvidenceAccepted,
-                trusted.members.all().size(),
+                trusted.members::size,
                 whenDone);
     }
 }

@@ -15,6 +15,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -88,7 +89,7 @@ final class StripedReader {
         this.step = scheduler.deferred(this::step);
         this.check = scheduler.alarm(this::check);
         this.trial = scheduler.alarm(this::endTrial);
-        this.answerMicros = new long[trusted.roster().members().size()];
+        this.answerMicros = new long[Group.MAX_SIZE];
     }
 
     /** Call with each large range that a subscription delivers. A false claim of a backlog only ends in an empty answer. */

@@ -441,7 +441,6 @@ public final class SubscriberEngine {
             return heard.get(member);
         };
         boolean isEarliest = assignment.resumeAt == Start.Landmark.EARLIEST;
-        int quorum = trusted.members.quorum();
         IntConsumer whenDone = answers -> {
             ClientException voided = assignment.fetcher.route.voided();
             if (assignment.isRetired || assignment.isForbidden) {
@@ -449,7 +448,8 @@ public final class SubscriberEngine {
             } else if (voided != null) {
                 stop(assignment, voided);
                 fixed.complete(null);
-            } else if (answers >= quorum || ((isEarliest || trusted.members.isHomeOnly()) && !heard.isEmpty())) {
+            } else if (answers >= trusted.members.quorum()
+                    || ((isEarliest || trusted.members.isHomeOnly()) && !heard.isEmpty())) {
                 Position origin = assignment.cursor.startAtLandmark(end, checkpoint);
                 assignment.resumeAt = origin;
                 activate(assignment, RecoveryCheck::start);

@@ -13,7 +13,7 @@ public final class ProvenRecoveries {
     private final Map<Integer, RecoveryBases> latest = new ConcurrentHashMap<>(0);
     private final Map<Integer, RecoveryWitnesses> witnesses = new HashMap<>(0);
 
-    /** @param membersToAsk how many members this client may talk to */
+    /** @param membersToAsk the most members that this client may ever talk to */
     public synchronized void onShown(int group, int member, SignedRecovery shown, Roster roster, int membersToAsk) {
         RecoveryWitnesses ofGroup = witnesses.computeIfAbsent(group, any -> new RecoveryWitnesses(group, membersToAsk));
         ofGroup.add(member, shown, shown.signersInUse(roster, group), roster);

@@ -26,6 +26,7 @@ import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
@@ -103,6 +104,7 @@ public final class TrustedRoster {
 
     private void adopt(Roster other) {
         roster = roster.mergedWith(other);
+        members.follow(roster.generation());
         verifier = new Verifier(roster, proofs, this::mayHost);
     }
 
@@ -160,7 +162,7 @@ public final class TrustedRoster {
 
     /** Follows a later recovery of the group if the authorities have signed it. No number of members' words would do without that (P2, P6). */
     public void learnRecovery(int group, int member, SignedRecovery shown) {
-        recoveries.onShown(group, member, shown, roster, members.all().size());
+        recoveries.onShown(group, member, shown, roster, members.isHomeOnly() ? 1 : Group.MAX_SIZE);
     }
 
     /** The latest of the group that the members have proved. There may have been another since. */

@@ -3,9 +3,9 @@ package org.tallystick.client.engine.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -20,7 +20,7 @@ class GovernanceLogTest {
         var exchange = new ScriptedExchange();
         int keptHeight = exchange.log.of(LOG).size();
         exchange.createTopic("member-0.lost", 1);
-        var members = new MemberSet(0, List.of(0, 1, 2, 3, 4, 5, 6), 2, 5, false);
+        var members = MemberSet.of(exchange.log.newApp("reader"), ClientOptions.DEFAULT);
         var read = new GovernanceLog(
                 new TrustedRoster(exchange.log.roster, members, new ProofCache(64), known -> known, grown -> {}));
         for (CertifiedRange range : exchange.log.of(LOG)) {
