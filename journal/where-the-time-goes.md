@@ -1,0 +1,94 @@
+# Where the time goes at the whole peak
+
+**The question for separate machines.** One machine cannot carry seven copies of 250,000 messages a second. At that rate, with all 17,200 clients, in which
+stage does a message wait, what do the machines do meanwhile, and why are the slowest ones slow? The same is asked of a run in which members freeze.
+
+**Method.** `workloads/peak.yaml` and `pause.yaml` as they ship, with shared checks, on disk, every answer checked and the logs read back. The nodes had 56 virtual machines
+of 4 cores, as eight groups, and the clients 21. Their network is a tunnel that runs on the machines' own cores, and their hosts had other tenants. `tools/machine-samples` ran on each,
+and `tools/time-table` made the tables. Each figure is from one run.
+
+## Before the work on speed and failures (e7567dd00)
+
+| | Delivery p50 | p99 | Slowest | Failed | Changes of leader | Java's CPU for a message, in one member |
+|---|---|---|---|---|---|---|
+| The limit | 6 ms | | | 0 | 0 | 14 us |
+| `peak` | 194 ms | 8.7 s | 30.7 s | 0 | 1,325 | 49 us |
+| `peak` with 073fec630, on the same machines afterwards | 198 ms | 15.2 s | 30.9 s | 0 | 463 | 48 us |
+| `pause` | 305 ms | infinite | infinite | 362,668 of 35.8 million | 2,844 | 46 us |
+| `peak` on other days, [with earlier code](runs-on-separate-machines.md) | 27 to 54 ms | 54 to 190 ms | 0.3 to 1.9 s | 0 | 0 to 504 | 39 to 45 us |
+
+No run had a violation. The limit of the delay is seven one-way trips of 0.6 ms, which is the idle tunnel's, three syncs of 0.5 ms, and 0.3 ms for the subscriber's checks. The trips are to the home,
+to the leader, the proposal, three rounds of votes, and to the subscriber. The limit of the CPU is that of [the skeleton](the-hot-path-against-its-targets.md), which only receives, hashes, writes and sends.
+So a typical message took 32 times the limit, and the CPU is 3.5 times.
+
+The second run of `peak` was not planned. The first was far worse than the last ones on record, and only the older code on the same machines could show that no recent fix had done that.
+
+### The stages of `peak`
+
+Times are in ms, by each node's middle second from 20 s to 80 s. A stage's p50 is the typical slice, and its p99 the slowest hundredth.
+
+| Stage | p50: half of the nodes | nine in ten | the last | p99: half of the nodes | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| admission | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 250 |
+| intake | 0.88 | 2.51 | 23 | 9.3 | 22 | 54 |
+| propose | 25 | 49 | 341 | 104 | 198 | 700 |
+| prepare | 24 | 42 | 53 | 69 | 129 | 202 |
+| commit | 17.7 | 31 | 33 | 55 | 96 | 113 |
+| certify | 15.4 | 25 | 29 | 45 | 73 | 83 |
+| acknowledge | 3.6 | 7.4 | 12.8 | 15.4 | 34 | 73 |
+| total | 95 | 175 | 397 | 209 | 395 | 751 |
+| deliver | 5.7 | 8.9 | 12.6 | 22 | 33 | 54 |
+| peer-inbox | 0.71 | 3.2 | 26 | 15.0 | 63 | 465 |
+| peer-send | 0.44 | 1.04 | 1.79 | 6.3 | 19.0 | 34 |
+| sync | 1.99 | 8.1 | 50 | 10.9 | 51 | 172 |
+
+### What the machines did
+
+Figures are cores out of four, unless the row says otherwise. The other programs are almost wholly the tunnel. Waiting is summed over threads, so it overlaps the other rows.
+
+|  | Nodes: half | nine in ten | the last | Clients: half | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| Idle | 1.02 | 1.27 | 1.52 | 0.51 | 0.78 | 0.93 |
+| Java computes | 1.45 | 1.63 | 1.92 | 1.76 | 1.87 | 1.93 |
+| Java waits for a core | 2.35 | 2.90 | 3.4 | 2.24 | 2.62 | 2.73 |
+| Other programs and the kernel's threads compute | 1.20 | 1.33 | 1.38 | 1.39 | 1.46 | 1.50 |
+| Replicas compute | 0.30 | 0.33 | 0.43 | 0.00 | 0.00 | 0.00 |
+| Replicas wait for a core | 0.37 | 0.45 | 0.52 | 0.00 | 0.00 | 0.00 |
+| Sent, MB/s | 92 | 130 | 168 | 18.9 | 21 | 27 |
+| The disk is busy, % | 14.1 | 16.9 | 19.2 | 0.28 | 0.52 | 1.17 |
+| The host takes | 0.38 | 1.39 | 1.92 | 0.41 | 0.63 | 1.50 |
+| Written, MB/s | 72 | 89 | 99 | 0.02 | 2.04 | 3.2 |
+
+### Why the last were last
+
+| Node | p99 in ms | Longest stage | The host takes | Replicas compute | Replicas wait for a core | Sent, MB/s | The disk is busy, % |
+|---|---|---|---|---|---|---|---|
+| 50 | 751 | propose | 1.92 | 0.28 | 0.51 | 0.91 | 8.3 |
+| 46 | 498 | admission | 0.17 | 0.34 | 0.39 | 118 | 14.8 |
+| 6 | 465 | propose | 1.38 | 0.27 | 0.37 | 21 | 13.8 |
+| 48 | 412 | propose | 1.39 | 0.31 | 0.50 | 64 | 11.4 |
+| 3 | 399 | propose | 1.53 | 0.28 | 0.41 | 82 | 13.1 |
+| 45 | 395 | propose | 0.21 | 0.33 | 0.40 | 96 | 14.1 |
+| The others' mean | 207 |  | 0.49 | 0.30 | 0.35 | 88 | 14.4 |
+| Correlation with the rank |  |  | 0.45 | 0.17 | 0.53 | -0.11 | -0.29 |
+
+- **A slower machine.** The hosts took 30 of the nodes' 224 cores, and unevenly. Four of the six slowest nodes had lost 1.4 cores or more. Node 50 had lost 1.9. It stepped down, fell behind, fetched 1.2 GB, was current
+  for 0.9 s, and stepped down again. So being late made its messages dearer.
+- **Waiting for others.** Nodes 45 and 46 had calm hosts. They waited for their leaders, and for admission.
+- **Admission made the seconds.** Seventeen nodes had seconds whose p99 was above 1.5 s. For fourteen of them the longest stage of the worst such second was admission, at up to 8.1 s, while a typical slice was through consensus in 0.1 to 0.4 s.
+  Most of those seconds came in the 25 s after the load had risen, when the compilers were still at work.
+- **The clients' machines were the fullest.** They had half a core idle, and in every second one of their threads had no rest. The nodes timed a p99 of 0.2 s where the publishers saw 3.9 s and the subscribers 8.7 s. Admission explains part
+  of that. How the rest divides between the nodes' sockets and the clients' threads was not measured. A client took 155 us and allocated 31 KB for a message and its four deliveries.
+- **Not the disk, and not the replica's own work.** Disks were busy a seventh of the time. A replica's thread ran 0.30 of the time, and waited 0.37 for a core.
+
+### The freezes
+
+With two members frozen, each group needs all five others, so its slowest machine sets its pace. From 100 s to 135 s half of the nodes had a p50 of 0.5 s. One in ten had a p50 of more than 2 s at admission.
+After their return, a subscriber still waited up to 17 s for a partition's next message. Half of the publishers of a frozen member had moved after 0.45 s, and the last after 3.8 s.
+
+### What follows from it
+
+1. The machines were a quarter idle while their threads waited 2.35 cores for a core. A node woke its threads 5,000 times a second, in bursts that come with each wave. A round of votes took 15 to 25 ms, of which the sync
+   was 2. So fewer wake-ups, packets and hops between threads count for more here than fewer instructions, and a member should use fewer, larger processes.
+2. The tail comes from our own rules for a late node and for admission. A busy host is the usual case on rented machines, so it is one of the cases to meet.
+3. The client library is on the main job's path as much as the node is.
