@@ -1,8 +1,8 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.tallystick.node.Interceptors;
-import org.tallystick.node.NodeConfig;
 import org.tallystick.node.NodeMain;
 import org.tallystick.node.Preflight;
 import picocli.CommandLine.Command;
@@ -13,9 +13,11 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand implements Runnable {
     @Parameters(
             paramLabel = "CONFIG",
+            arity = "1..*",
             description =
-                    "The node's configuration: see docs/reference/node.md. `tally dev` writes DIR/MEMBER/node.json.")
-    private Path config = Path.of("");
+                    "The node's configuration: see docs/reference/node.md. `tally dev` writes DIR/MEMBER/node.json."
+                            + " With several, one process hosts the groups of them all.")
+    private List<Path> configs = List.of();
 
     @Option(
             names = "--check",
@@ -25,9 +27,9 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         if (check) {
-            System.out.println(Preflight.check(NodeConfig.read(config)));
+            System.out.println(Preflight.check(configs));
         } else {
-            NodeMain.run(config, _ -> Interceptors.DIRECT);
+            NodeMain.run(configs, _ -> Interceptors.DIRECT);
         }
     }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.NodeAssembly;
@@ -23,12 +22,13 @@ import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.console.Console;
 import org.tallystick.node.console.ConsoleAccess;
 import org.tallystick.node.console.TrafficHistory;
-import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
+import org.tallystick.node.logs.LogLines;
 import org.tallystick.node.monitor.DiskProbe;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
+import org.tallystick.node.monitor.NodePorts;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.Introductions;
@@ -36,17 +36,19 @@ import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.upkeep.VersionGauges;
 import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
+import org.tallystick.node.work.WorkerShare;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.Serving;
 import org.tallystick.transport.Listener;
 import org.tallystick.transport.Transport;
 
-/** One running node: a {@link NodeAssembly} on this machine, its ports, and what it shows its operator. */
+/**
+ * One group of a running node: a {@link NodeAssembly} on this machine, its ports, and what it shows its operator. A process has one
+ * for each of its {@link HostedGroups}.
+ */
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final int REMEMBERED_SIGNATURES = 1 << 18;
 
     private final OpenParts parts = new OpenParts();
 
@@ -61,7 +63,7 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Recovers from the data folder, and returns once the node listens.
+     * Recovers from the data folder, and returns once the node listens. It shares nothing with any other.
      *
      * @param onFailure hears of a broken invariant or a failed write. The node is of no further use: end the process.
      * @throws ConfigException if a port cannot be had
@@ -69,9 +71,28 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         var node = new Node(new RosterStore(config, onFailure));
+        var shared = node.parts.add(new SharedParts(config, 1, new NodePorts(), onFailure), SharedParts::close);
+        return start(node, config, shared, interceptors, onFailure);
+    }
+
+    /** The same for one of a process's groups. */
+    static Node start(
+            NodeConfig config,
+            SharedParts shared,
+            Interceptors interceptors,
+            Thread.UncaughtExceptionHandler onFailure) {
+        return start(new Node(new RosterStore(config, onFailure)), config, shared, interceptors, onFailure);
+    }
+
+    private static Node start(
+            Node node,
+            NodeConfig config,
+            SharedParts shared,
+            Interceptors interceptors,
+            Thread.UncaughtExceptionHandler onFailure) {
         try {
             var mark = new RollbackMark(config, LOG::warn);
-            node.assemble(config, mark, interceptors, mark.before(onFailure));
+            node.assemble(config, shared, mark, interceptors, mark.before(onFailure));
             return node;
         } catch (RuntimeException e) {
             node.close();
@@ -95,6 +116,11 @@ public final class Node implements AutoCloseable {
         rosterStore.awaitReplacement();
     }
 
+    /** Makes {@link #awaitReplacement} return. */
+    void endWait() {
+        rosterStore.endWait();
+    }
+
     /** Finishes the flush under way, and closes the store. */
     @Override
     public void close() {
@@ -103,6 +129,7 @@ public final class Node implements AutoCloseable {
 
     private void assemble(
             NodeConfig config,
+            SharedParts shared,
             RollbackMark mark,
             Interceptors interceptors,
             Thread.UncaughtExceptionHandler onFailure) {
@@ -110,7 +137,8 @@ public final class Node implements AutoCloseable {
         PrometheusMeterRegistry meters = Metrics.newRegistry(seat);
         new FirstStart(config).admit();
         boolean isFolderNew = !Files.exists(config.dataFolder());
-        var platform = new RealPlatform(config, mark, rosterStore.latest(), interceptors, meters, parts, onFailure);
+        var platform =
+                new RealPlatform(config, shared, mark, rosterStore.latest(), interceptors, meters, parts, onFailure);
         if (isFolderNew) {
             config.closeDataFolderToOthers(LOG::warn);
         }
@@ -119,7 +147,7 @@ public final class Node implements AutoCloseable {
                 config.keys(),
                 config.tuning(),
                 AdmissionSizes.DEFAULT,
-                new SignatureCache(REMEMBERED_SIGNATURES),
+                shared.signatures,
                 new SecureRandom().nextLong());
         var node = new NodeAssembly(settings, platform, new OperatorLog(config.dataFolder(), meters), meters);
         assembly = node;
@@ -128,7 +156,7 @@ public final class Node implements AutoCloseable {
 
         ChildLinks children =
                 parts.add(new ChildLinks(config.seat().groupId(), node::answerChild, meters), ChildLinks::close);
-        TaskScheduler newcomers = parts.add(new TaskScheduler("new-apps", 1, onFailure), TaskScheduler::close);
+        Worker newcomers = parts.add(new WorkerShare(shared.newApps), WorkerShare::close);
         var introductions =
                 new Introductions(seat, node.inspector(), platform.peers()::broadcast, newcomers, platform::nowMicros);
         var inbound = new InboundPeers(
@@ -142,12 +170,19 @@ public final class Node implements AutoCloseable {
                 interceptors::fromPeers,
                 meters);
         platform.inbound = inbound;
-        int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
+        int maxClients = OpenFiles.roomForClients(config.maxClients(), shared.filesOfAGroup(), seat.size());
         var clients = new ClientPort(
-                seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);
+                seat,
+                maxClients,
+                shared.heapBytesOfAGroup(),
+                platform.clientLoops,
+                serving,
+                introductions::onConnected,
+                interceptors,
+                meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
-        new ShareGauges(seat, platform.newInbox(), meters).start(watch);
+        new ShareGauges(seat, shared.heapBytesOfAGroup(), platform.newInbox(), meters).start(watch);
         new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
         DiskProbe diskProbe = parts.add(new DiskProbe(config.dataFolder()), DiskProbe::close);
@@ -173,12 +208,13 @@ public final class Node implements AutoCloseable {
                 serving);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, platform.self));
-        Transport handshakes =
-                parts.add(Transport.prompt("handshakes", config.threads().clients()), Transport::close);
+        Transport handshakes = parts.add(shared.handshakes.share(), Transport::close);
         listen("clients", config.clientListen(), address -> clients.listen(handshakes, address, platform.self));
         platform.outbound.start(node.stageTimes());
         node.start();
+        Runnable logContext = LogLines.contextForAnotherThread();
         parts.add(platform.replicaThread, ReplicaThread::close).start(inputs -> {
+            logContext.run();
             long dueMicros = node.turn(inputs);
             trafficHistory.afterTurn();
             return dueMicros;
@@ -197,8 +233,7 @@ public final class Node implements AutoCloseable {
             if (config.console() != ConsoleAccess.OFF) {
                 new Console(seat, config.console(), config.ownNodes(), consoleSources).addTo(routes);
             }
-            parts.add(new HttpPort(config.httpListen(), routes), HttpPort::close)
-                    .start();
+            parts.add(shared.httpPorts.serve(config.httpListen(), seat.groupId(), routes), Runnable::run);
         }
     }
 

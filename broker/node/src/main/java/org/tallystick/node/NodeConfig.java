@@ -29,7 +29,7 @@ import org.tallystick.node.console.ConsoleAccess;
 import org.tallystick.storage.archive.KeepPolicy;
 
 /**
- * A node's one configuration file, read and checked. docs/reference/node.md lists the settings.
+ * What a node's configuration file says for one of its groups, read and checked. docs/reference/node.md lists the settings.
  *
  * @param file where it was read from
  * @param keyFile what "keys" names, which may be gone once the node runs with its next keys
@@ -37,7 +37,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
  * @param ownNodes by group, the HTTP addresses of the member's nodes, which the console sums up
- * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
+ * @param diskMibPerSecond this group's part of what the disk can keep up. Sorting history waits while it would take more
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
  * @param acceptsSmallHeap whether it starts with less heap than liars could fill under the founding limits
@@ -65,6 +65,7 @@ public record NodeConfig(
         Scrubber.Rate scrub,
         @Nullable ColdConfig cold,
         Tuning tuning) {
+    private static final String KIND = "node configuration";
     private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
 
     /**
@@ -89,11 +90,40 @@ public record NodeConfig(
         }
     }
 
-    /** @throws ConfigException if this file, or one that it names, is missing or wrong */
+    /** @throws ConfigException if this file, or one that it names, is missing or wrong, or if it lists several groups */
     public static NodeConfig read(Path file) {
-        NodeConfig config = JsonFile.read(file, "node configuration", in -> parse(file, in));
+        List<Integer> groups = groupsIn(file);
+        if (groups.size() > 1) {
+            throw new ConfigException(file + " lists the groups " + groups + ". Say which one is meant, with --group.");
+        }
+        return read(file, groups.getFirst(), 1);
+    }
+
+    /** One group's part. A file that has "groups" need not list it now. */
+    public static NodeConfig read(Path file, int group) {
+        return read(file, group, groupsIn(file).size());
+    }
+
+    /** @param sharers how many groups divide the file's budgets among them */
+    static NodeConfig read(Path file, int group, int sharers) {
+        NodeConfig config = JsonFile.read(file, KIND, in -> parse(file, in, group, sharers));
         RosterStore.requireASoundCopy(config);
         return config;
+    }
+
+    /** The part of each group that these files list. */
+    public static List<NodeConfig> readAll(List<Path> files) {
+        return files.stream()
+                .flatMap(file -> groupsIn(file).stream().map(group -> read(file, group)))
+                .toList();
+    }
+
+    /** It reads no other setting. */
+    public static List<Integer> groupsIn(Path file) {
+        return JsonFile.read(file, KIND, in -> {
+            in.ignoreTheRest();
+            return GroupFiles.listedIn(in, Integer.MAX_VALUE);
+        });
     }
 
     /** Names this node's files outside its data folder, which may share a folder with those of other nodes. */
@@ -138,9 +168,10 @@ public record NodeConfig(
         };
     }
 
-    private static NodeConfig parse(Path file, JsonSection in) {
+    private static NodeConfig parse(Path file, JsonSection in, int group, int sharers) {
+        GroupFiles files = GroupFiles.of(in, group);
         Roster roster = RosterStore.latestOf(
-                RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in, file), in.path("keys"));
+                RosterFile.readSigned(in.path("roster")), files.data(), parseMarkFolder(in, file), files.keys());
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(
@@ -148,18 +179,18 @@ public record NodeConfig(
                     "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
                             + " replaced: get the right one, and do not copy the fingerprint from this one");
         }
-        int group = in.integer(
-                "group",
-                0,
-                in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1,
-                0);
+        int lastGroup = in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1;
+        List<Integer> listedGroups = GroupFiles.listedIn(in, lastGroup);
+        if (group < 0 || group > lastGroup || !(in.has("groups") || listedGroups.contains(group))) {
+            throw new ConfigException(file + " says nothing of group " + group + ". It lists " + listedGroups + ".");
+        }
         Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
         requireSeat(in, roster);
         var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
-        HeldKeys inUse = listedKeys(in, seat);
-        Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
-        Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
+        HeldKeys inUse = listedKeys(in, files, seat);
+        Address peerListen = files.listen(in, "peerListen", listed.peerAddress());
+        Address clientListen = files.listen(in, "clientListen", listed.clientAddress());
         if (peerListen.equals(clientListen)) {
             throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
         }
@@ -169,26 +200,28 @@ public record NodeConfig(
             throw in.wrong("httpListen", "is " + httpListen + ", and peers or clients use that port. Choose another");
         }
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
+        Scrubber.Rate scrub = in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Rate.DEFAULT;
         return new NodeConfig(
                 file,
                 in.path("roster"),
                 seat,
                 inUse.keys,
-                in.path("keys"),
+                files.keys(),
                 inUse.file,
-                in.path("data"),
+                files.data(),
                 parseMarkFolder(in, file),
                 peerListen,
                 clientListen,
                 httpListen,
                 parseConsole(in),
                 in.has("ownNodes") ? in.addresses("ownNodes") : List.of(),
-                in.integer("maxClients", 1, 1_000_000, 50_000),
+                Math.ceilDiv(in.integer("maxClients", 1, 1_000_000, 50_000), sharers),
                 parseHeap(in),
-                in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),
+                Math.ceilDiv(
+                        in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND), sharers),
                 Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
-                in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Rate.DEFAULT,
+                new Scrubber.Rate(scrub.bytesPerSecond() / sharers, scrub.stepBytes(), scrub.rest()),
                 in.has("cold")
                         ? in.section("cold", cold -> ColdConfig.parse(cold, in.path("data"), threads.clients()))
                         : null,
@@ -246,12 +279,11 @@ public record NodeConfig(
     }
 
     /** Those of "keys" and "nextKeys" that the roster lists now. */
-    private static HeldKeys listedKeys(JsonSection in, Seat seat) {
-        List<String> settings = in.has("nextKeys") ? List.of("keys", "nextKeys") : List.of("keys");
-        List<HeldKeys> held = settings.stream()
+    private static HeldKeys listedKeys(JsonSection in, GroupFiles files, Seat seat) {
+        List<Path> named = files.next() == null ? List.of(files.keys()) : List.of(files.keys(), files.next());
+        List<HeldKeys> held = named.stream()
                 // The old file is to be destroyed as soon as the next is in use.
-                .filter(setting -> settings.size() == 1 || setting.equals("nextKeys") || Files.exists(in.path(setting)))
-                .map(in::path)
+                .filter(file -> file.equals(named.getLast()) || Files.exists(file))
                 .map(file -> new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file))))
                 .toList();
         String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
@@ -270,7 +302,7 @@ public record NodeConfig(
                                 + " to the new key file and start it again. Destroy the old key file either way.");
             }
         }
-        if (held.size() < settings.size()) {
+        if (held.size() < named.size()) {
             throw in.wrong(
                     "keys",
                     "names a file that is gone, and the roster does not list \"nextKeys\" for " + node

@@ -1,15 +1,15 @@
 package org.tallystick.node;
 
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
 import org.tallystick.ledger.governance.UnknownLevelException;
 import org.tallystick.node.logs.LogLimiter;
-import org.tallystick.node.logs.LogLines;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.transport.Transport;
 
@@ -26,28 +26,28 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] args) {
-        if (args.length != 1) {
-            halt(EXIT_MISCONFIGURED, "Give one argument: the node's configuration file.", null);
+        if (args.length == 0) {
+            halt(EXIT_MISCONFIGURED, "Give the node's configuration file.", null);
         }
-        run(Path.of(args[0]), _ -> Interceptors.DIRECT);
+        run(Stream.of(args).map(Path::of).toList(), _ -> Interceptors.DIRECT);
     }
 
-    /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure or the loss of its seat ends it at once. */
     public static void run(Path configFile, Function<NodeConfig, Interceptors> interceptors) {
+        run(List.of(configFile), interceptors);
+    }
+
+    /**
+     * Makes this process a node, with the groups that the files list. It never returns: SIGTERM ends it gracefully, and a failure or the
+     * loss of its last group ends it at once.
+     */
+    public static void run(List<Path> configFiles, Function<NodeConfig, Interceptors> interceptors) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
         // Alongside recovery, so that a restart is over sooner.
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
-            while (true) {
-                // Once the roster has changed the node's keys or addresses, this finds the next ones or says why it
-                // cannot go on.
-                NodeConfig config = NodeConfig.read(configFile);
-                LogLines.nameNode(config.seat());
-                Preflight.requireResources(config);
-                Preflight.awaitAddresses(config);
-                Node node = Node.start(config, interceptors.apply(config), NodeMain::onFailure);
-                runUntilReplaced(node, config);
-            }
+            var groups = new HostedGroups(configFiles, interceptors, NodeMain::onFailure);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(groups), "shutdown"));
+            throw groups.run();
         } catch (ConfigException e) {
             halt(EXIT_MISCONFIGURED, e.getMessage(), null);
         } catch (RuntimeException | InterruptedException e) {
@@ -55,31 +55,14 @@ public final class NodeMain {
         }
     }
 
-    private static void runUntilReplaced(Node node, NodeConfig config) throws InterruptedException {
-        var hook = new Thread(() -> stop(node, config.handOverLimit()), "shutdown");
-        Runtime.getRuntime().addShutdownHook(hook);
-        node.awaitReplacement();
-        node.close();
-        try {
-            Runtime.getRuntime().removeShutdownHook(hook);
-        } catch (IllegalStateException alreadyStopping) {
-            Thread.currentThread().join();
-        }
-    }
-
-    private static void stop(Node node, Duration handOverLimit) {
+    private static void stop(HostedGroups groups) {
         LOG.info("Stopping.");
         try {
-            if (!node.leave(handOverLimit) && handOverLimit.isPositive()) {
-                LOG.warn(
-                        "Handing over took more than {} s. Nothing is lost, but some messages will be late.",
-                        handOverLimit.toSeconds());
-            }
+            groups.stop();
+            LOG.info("Stopped cleanly.");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        node.close();
-        LOG.info("Stopped cleanly.");
         LogLimiter.awaitWritten();
     }
 

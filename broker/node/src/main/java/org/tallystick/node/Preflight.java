@@ -6,6 +6,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
@@ -28,7 +31,32 @@ public final class Preflight {
     /** What docs/guides/sizing.md works out for two liars in a full group. Partitions come while the node runs, so it cannot ask later. */
     static final long MIN_HEAP_BYTES = 6_800_000_000L;
 
+    /** The same for each further group of a node. The liars' stocks of further rows are the whole exchange's, and count once. */
+    static final long FURTHER_GROUP_HEAP_BYTES = MIN_HEAP_BYTES - 400_000_000L;
+
+    /** A node's heap is three fifths of its machine's memory. */
+    private static final int MACHINE_GIB_OF_A_GROUP = 12;
+
     private Preflight() {}
+
+    /** The least heap with which a node hosts so many groups. */
+    public static long minHeapBytes(int groups) {
+        return MIN_HEAP_BYTES + (groups - 1) * FURTHER_GROUP_HEAP_BYTES;
+    }
+
+    /**
+     * Describes the node that would start from these files.
+     *
+     * @throws ConfigException if one of its groups could not
+     */
+    public static String check(List<Path> files) {
+        List<NodeConfig> all = NodeConfig.readAll(files);
+        for (NodeConfig config : all) {
+            requireOneMember(all.getFirst(), config);
+            requireResources(config, all.size());
+        }
+        return all.stream().map(Preflight::check).collect(Collectors.joining("\n"));
+    }
 
     /**
      * Describes the node that would start.
@@ -40,7 +68,7 @@ public final class Preflight {
         requireOwn("clientListen", config.clientListen());
         requireWritable(config.dataFolder());
         requireFolders(config);
-        requireResources(config);
+        requireResources(config, 1);
         Seat seat = config.seat();
         return """
                 The configuration is good.
@@ -99,25 +127,34 @@ public final class Preflight {
         }
     }
 
+    static void requireOneMember(NodeConfig one, NodeConfig other) {
+        if (one.seat().member() != other.seat().member()
+                || !one.seat().roster().exchange().equals(other.seat().roster().exchange())) {
+            throw new ConfigException(one.file() + " and " + other.file()
+                    + " are not of the same member and exchange. Two members never share a node.");
+        }
+    }
+
     /** @throws ConfigException if others could make this process run out of heap or of files */
-    static void requireResources(NodeConfig config) {
-        requireHeap(config, Runtime.getRuntime().maxMemory());
-        OpenFiles.requireEnough(OpenFiles.limit(), config.seat().size());
+    static void requireResources(NodeConfig config, int groups) {
+        requireHeap(config, groups, Runtime.getRuntime().maxMemory());
+        OpenFiles.requireEnough(OpenFiles.limit(), config.seat().size(), groups);
     }
 
     /** A group whose nodes all have one host is one party's, so nobody in it has a rival to fear. */
-    static void requireHeap(NodeConfig config, long heapBytes) {
+    static void requireHeap(NodeConfig config, int groups, long heapBytes) {
         long hosts = config.seat().group().nodes().stream()
                 .map(node -> node.peerAddress().host())
                 .distinct()
                 .count();
-        if (heapBytes < MIN_HEAP_BYTES && hosts > 1 && !config.acceptsSmallHeap()) {
-            throw new ConfigException(
-                    "This node has a heap of " + heapBytes / Limits.MIB + " MiB, and under the founding"
-                            + " limits lying members could make it run out of that. No data was changed. Give it a machine of 12 GiB,"
-                            + " or TALLY_JAVA_OPTS=-Xmx" + Math.ceilDiv(MIN_HEAP_BYTES, 1L << 30)
-                            + "g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
-                            + " set \"heap\": \"any\" in its configuration.");
+        if (heapBytes < minHeapBytes(groups) && hosts > 1 && !config.acceptsSmallHeap()) {
+            throw new ConfigException("This node has a heap of " + heapBytes / Limits.MIB + " MiB"
+                    + (groups > 1 ? " for " + groups + " groups" : "") + ", and under the founding"
+                    + " limits lying members could make it run out of that. No data was changed. Give it a machine of "
+                    + groups * MACHINE_GIB_OF_A_GROUP + " GiB,"
+                    + " or TALLY_JAVA_OPTS=-Xmx" + Math.ceilDiv(minHeapBytes(groups), 1L << 30)
+                    + "g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
+                    + " set \"heap\": \"any\" in its configuration.");
         }
     }
 
@@ -125,8 +162,8 @@ public final class Preflight {
      * Returns once this machine has the addresses to listen on. After a power cut a node may start before its name server or its
      * network does, and one that gave up would stay down.
      */
-    static void awaitAddresses(NodeConfig config) throws InterruptedException {
-        for (long attempt = 0; ; attempt++) {
+    static void awaitAddresses(NodeConfig config, BooleanSupplier isCalledOff) throws InterruptedException {
+        for (long attempt = 0; !isCalledOff.getAsBoolean(); attempt++) {
             try {
                 requireOwn("peerListen", config.peerListen());
                 requireOwn("clientListen", config.clientListen());

@@ -38,6 +38,7 @@ import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
+import org.tallystick.node.work.WorkerShare;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
@@ -49,10 +50,6 @@ import org.tallystick.transport.Transport;
 /** This machine's clocks, threads, disk and network. */
 final class RealPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
-    private static final int PEER_READ_THREADS = 2;
-
-    /** They mostly wait for the object store. */
-    private static final int COLD_READ_THREADS = 32;
 
     final LocalIdentity self;
     final ReplicaThread replicaThread;
@@ -81,6 +78,7 @@ final class RealPlatform implements Platform {
     /** Opens the data folder. Whatever must be closed again goes to {@code parts}. */
     RealPlatform(
             NodeConfig config,
+            SharedParts shared,
             RollbackMark mark,
             LatestRoster rosters,
             Interceptors interceptors,
@@ -94,16 +92,18 @@ final class RealPlatform implements Platform {
         this.onFailure = onFailure;
         clock = interceptors.clock(InstantSource.system());
         Seat seat = config.seat();
-        NodeConfig.Threads threads = config.threads();
-        StoreOptions options = interceptors.storeSizes().with(KeepPolicy.onDisk(config.diskMibPerSecond()));
+        StoreOptions options = interceptors
+                .storeSizes()
+                .with(KeepPolicy.onDisk(config.diskMibPerSecond()))
+                .asOneOf(shared.groups);
         store = parts.add(
                 DataFolder.open(config.dataFolder(), seat, options, interceptors::disk, LOG::info), Store::close);
         config.keepRosterInDataFolder();
 
         self = LocalIdentity.ofNode(
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
-        peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
-        clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
+        peerLoops = shared.sharePeerLoops(seat.member(), parts);
+        clientLoops = parts.add(shared.clientLoops.share(), Transport::close);
         replicaThread = new ReplicaThread(
                 meters, onFailure, System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
@@ -111,19 +111,17 @@ final class RealPlatform implements Platform {
         parents = new ParentLinks(self, peerLoops, meters);
 
         for (Job job : Job.values()) {
-            TaskScheduler worker = switch (job) {
-                case FLUSHES -> new TaskScheduler("disk", 1, onFailure);
-                case CLIENT_READS -> TaskScheduler.forReads("client-reads", threads.readers(), "a client");
-                // Nothing else paces subscribers that are far behind: they get one thread for each that serves clients.
-                case BACKLOG_READS -> TaskScheduler.forReads("backlog-reads", threads.clients(), "a client");
-                case PEER_READS -> TaskScheduler.forReads("peer-reads", PEER_READ_THREADS, "a peer");
-                case MONITORING -> new TaskScheduler("watch", 1, onFailure);
-                case KEYS -> new TaskScheduler("keys", 1, onFailure);
-                case SCRUBBING -> new TaskScheduler("scrub", 1, onFailure);
-            };
-            workers.put(job, parts.add(worker, TaskScheduler::close));
+            Worker ofNode = shared.workerFor(job);
+            // A group's votes wait for its own syncs only, and its health is judged by its own thread.
+            workers.put(
+                    job,
+                    ofNode != null
+                            ? parts.add(new WorkerShare(ofNode), WorkerShare::close)
+                            : parts.add(
+                                    new TaskScheduler(job == Job.FLUSHES ? "disk" : "watch", 1, onFailure),
+                                    TaskScheduler::close));
         }
-        cold = config.cold() == null ? null : openCold(config.cold().open(), seat, store, parts, onFailure);
+        cold = config.cold() == null ? null : openCold(config.cold().open(), shared);
         keyKeeper = new KeyKeeper(
                 seat.roster(),
                 seat.roster().memberName(seat.member()),
@@ -134,14 +132,13 @@ final class RealPlatform implements Platform {
     }
 
     /** The history and its store are closed before the threads, so that none of those waits for an answer. */
-    private static ColdWork openCold(
-            ColdStore cold, Seat seat, Store store, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
-        Worker reads =
-                parts.add(TaskScheduler.forReads("cold-reads", COLD_READ_THREADS, "old history"), TaskScheduler::close);
+    private ColdWork openCold(ColdStore cold, SharedParts shared) {
+        Worker reads = parts.add(new WorkerShare(shared.coldReads), WorkerShare::close);
         Worker upkeep =
                 parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
         parts.add(cold, ColdStore::close);
-        var history = new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
+        var history = new ColdHistory(
+                cold, config.seat(), store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
         LOG.info("Old history goes to the {}.", cold.objects());
         return new ColdWork(parts.add(history, ColdHistory::close), reads, upkeep);
     }

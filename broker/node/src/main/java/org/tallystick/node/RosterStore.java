@@ -104,7 +104,8 @@ final class RosterStore {
         }
     }
 
-    private static void keepIfLater(Roster roster, Path file) {
+    /** A node's groups share their copies, and one that lags must not write over a later roster. */
+    private static synchronized void keepIfLater(Roster roster, Path file) {
         Optional<Roster> kept = soundIn(file);
         boolean isDamaged = kept.isEmpty() && Files.exists(file);
         if (isDamaged) {
@@ -121,6 +122,10 @@ final class RosterStore {
 
     void awaitReplacement() throws InterruptedException {
         replaced.await();
+    }
+
+    void endWait() {
+        replaced.countDown();
     }
 
     void report(Worker timer, ReplicaInbox inbox, MeterRegistry meters) {

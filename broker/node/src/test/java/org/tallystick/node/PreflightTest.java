@@ -24,24 +24,29 @@ class PreflightTest {
         Path config = files.configFile(0);
         String waived = Files.readString(config);
         Files.writeString(config, waived.replace("\"any\"", "\"safe\""));
-        Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES);
+        Preflight.requireHeap(NodeConfig.read(config), 1, SMALL_HEAP_BYTES);
 
         Files.writeString(
                 files.rosterFile(), Files.readString(files.rosterFile()).replaceFirst("127.0.0.1", "rival.test"));
-        assertThatThrownBy(() -> Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES))
+        assertThatThrownBy(() -> Preflight.requireHeap(NodeConfig.read(config), 1, SMALL_HEAP_BYTES))
                 .hasMessageContaining("a heap of 1024 MiB")
                 .hasMessageContaining("-Xmx7g");
-        Preflight.requireHeap(NodeConfig.read(config), 7L << 30);
-        Preflight.requireHeap(NodeConfig.read(config), Preflight.MIN_HEAP_BYTES);
+        Preflight.requireHeap(NodeConfig.read(config), 1, 7L << 30);
+        Preflight.requireHeap(NodeConfig.read(config), 1, Preflight.MIN_HEAP_BYTES);
+        assertThatThrownBy(() -> Preflight.requireHeap(NodeConfig.read(config), 2, 12L << 30))
+                .hasMessageContaining("for 2 groups")
+                .hasMessageContaining("-Xmx13g");
+        Preflight.requireHeap(NodeConfig.read(config), 2, 13L << 30);
 
         Files.writeString(config, waived);
-        Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES);
+        Preflight.requireHeap(NodeConfig.read(config), 1, SMALL_HEAP_BYTES);
     }
 
     @Test
     void aLimitOnFilesThatOutsidersCouldReachIsRefused() {
-        assertThatThrownBy(() -> OpenFiles.requireEnough(1024, 7)).hasMessageContaining("may open 1024 files");
-        OpenFiles.requireEnough(4096, 7);
+        assertThatThrownBy(() -> OpenFiles.requireEnough(1024, 7, 1)).hasMessageContaining("may open 1024 files");
+        OpenFiles.requireEnough(4096, 7, 1);
+        assertThatThrownBy(() -> OpenFiles.requireEnough(4096, 7, 2)).hasMessageContaining("may open 4096 files");
     }
 
     @Test

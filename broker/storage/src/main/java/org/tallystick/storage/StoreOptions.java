@@ -12,9 +12,15 @@ import org.tallystick.storage.journal.JournalWriter;
  * @param segmentBytes a journal file is left, as soon as the next is ready, once it is this long
  * @param prewriteBytes how many zeros to write ahead of small frames, until there are old journal files to reuse
  * @param archivePassBytes how much journal is moved to the archive at a time
+ * @param storesOnDisk how many stores draw on the same free space, all of which may need their reserves at once
  */
 public record StoreOptions(
-        int blockBytes, int segmentBytes, int prewriteBytes, int archivePassBytes, KeepPolicy keepPolicy) {
+        int blockBytes,
+        int segmentBytes,
+        int prewriteBytes,
+        int archivePassBytes,
+        KeepPolicy keepPolicy,
+        int storesOnDisk) {
     public static final StoreOptions DEFAULT =
             new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
 
@@ -39,8 +45,17 @@ public record StoreOptions(
         this(blockBytes, segmentBytes, prewriteBytes, checkpointBytes, KeepPolicy.DEFAULT);
     }
 
+    public StoreOptions(
+            int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes, KeepPolicy keepPolicy) {
+        this(blockBytes, segmentBytes, prewriteBytes, checkpointBytes, keepPolicy, 1);
+    }
+
     public StoreOptions with(KeepPolicy other) {
-        return new StoreOptions(blockBytes, segmentBytes, prewriteBytes, archivePassBytes, other);
+        return new StoreOptions(blockBytes, segmentBytes, prewriteBytes, archivePassBytes, other, storesOnDisk);
+    }
+
+    public StoreOptions asOneOf(int stores) {
+        return new StoreOptions(blockBytes, segmentBytes, prewriteBytes, archivePassBytes, keepPolicy, stores);
     }
 
     JournalWriter.Sizes journalSizes() {
@@ -77,6 +92,6 @@ public record StoreOptions(
 
     /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */
     public long reserveBytes() {
-        return 3L * archivePassBytes + segmentBytes;
+        return storesOnDisk * (3L * archivePassBytes + segmentBytes);
     }
 }

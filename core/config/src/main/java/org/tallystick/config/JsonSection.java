@@ -74,6 +74,27 @@ public final class JsonSection {
         return has(name) ? integer(name, min, max) : fallback;
     }
 
+    /** At least one, and none twice. */
+    public List<Integer> distinctIntegers(String name, int min, int max) {
+        JsonNode list = required(name);
+        List<Integer> numbers = IntStream.range(0, list.isArray() ? list.size() : 0)
+                .mapToObj(list::get)
+                .filter(value -> value.isInt() && value.asInt() >= min && value.asInt() <= max)
+                .map(JsonNode::asInt)
+                .distinct()
+                .toList();
+        if (numbers.isEmpty() || numbers.size() != list.size()) {
+            throw wrong(
+                    name, "must be a list of different whole numbers from " + min + " to " + max + ", as in [0, 1]");
+        }
+        return numbers;
+    }
+
+    /** For a look at some settings, ahead of a reading that checks them all. */
+    public void ignoreTheRest() {
+        node.fieldNames().forEachRemaining(known::add);
+    }
+
     public byte[] hex(String name, int bytes) {
         String text = text(name);
         if (text.length() != 2 * bytes || !text.chars().allMatch(HexFormat::isHexDigit)) {
@@ -91,7 +112,7 @@ public final class JsonSection {
     }
 
     ObjectNode whole() {
-        node.fieldNames().forEachRemaining(known::add);
+        ignoreTheRest();
         return (ObjectNode) node;
     }
 

@@ -2,6 +2,7 @@ package org.tallystick.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -15,6 +16,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -22,6 +25,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
@@ -36,6 +40,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
@@ -71,6 +76,9 @@ public final class Transport implements AutoCloseable {
     private final Tls tls;
     private final Queue<SslContext> contexts = new ConcurrentLinkedQueue<>();
 
+    /** The sockets of a {@link #share}. Null if the threads are this transport's own, since their end closes every socket. */
+    private final @Nullable ChannelGroup shareSockets;
+
     /** The threads are daemons, named after {@code name}. When busy they put work off by up to a millisecond, to do it in bulk. */
     public Transport(String name, int threads) {
         this(name, threads, true);
@@ -99,6 +107,33 @@ public final class Transport implements AutoCloseable {
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
         tls = new Tls(prefersNative);
         contexts.add(tls.clientContext());
+        shareSockets = null;
+    }
+
+    private Transport(Transport owner, EventLoopGroup threads, List<Loop> shared) {
+        usesEpoll = owner.usesEpoll;
+        group = threads;
+        tls = owner.tls;
+        shared.forEach(loop -> loops.add(new Loop(loop, loops.size())));
+        loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
+        shareSockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    }
+
+    /** A transport on the same threads. Closing it ends only its own connections and tasks. Close it before this one, from another thread. */
+    public Transport share() {
+        return new Transport(this, group, loops);
+    }
+
+    /** A {@link #share} of one thread. Shares with different numbers get different threads, while there are enough. */
+    public Transport shareOne(int number) {
+        Loop loop = loops.get(number % loops.size());
+        return new Transport(this, loop.eventLoop, List.of(loop));
+    }
+
+    private void closeWithShare(Channel socket) {
+        if (shareSockets != null) {
+            shareSockets.add(socket);
+        }
     }
 
     /** Loads the libraries that a first connection needs, which takes a while. Calling it early is optional. */
@@ -156,8 +191,9 @@ public final class Transport implements AutoCloseable {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, STALL_MILLIS);
         }
         var connection = new Connection(channel, loop, limits);
-        loop.execute(() -> {
+        loop.executeOrElse(channel.unsafe()::closeForcibly, () -> {
             loop.eventLoop.register(channel);
+            closeWithShare(channel);
             var unlimited = new FrameBudgets(Long.MAX_VALUE);
             SSLEngine engine = tls.clientEngine(certificate);
             new ChannelDriver(
@@ -217,6 +253,7 @@ public final class Transport implements AutoCloseable {
                                         context.newEngine(channel.alloc()),
                                         new ConnectionSetup(self.rosters(), greeting, frameBudgets, () -> {}))
                                 .start();
+                        closeWithShare(channel);
                     }
                 })
                 .bind(address)
@@ -225,17 +262,28 @@ public final class Transport implements AutoCloseable {
             throw new IOException(String.valueOf(binding.cause().getMessage()), binding.cause());
         }
         listener.bound(binding.channel());
+        closeWithShare(binding.channel());
         return listener;
     }
 
     /** Closes every connection and, unless it is called from one of them, waits for the threads to end. */
     @Override
     public void close() {
+        if (shareSockets != null) {
+            loops.forEach(Loop::giveUp);
+            shareSockets.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
+            releaseContexts();
+            return;
+        }
         var ended = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         if (loops.stream().noneMatch(Loop::isCurrentThread) && ended.awaitUninterruptibly(5, TimeUnit.SECONDS)) {
-            for (SslContext context; (context = contexts.poll()) != null; ) {
-                ReferenceCountUtil.release(context);
-            }
+            releaseContexts();
+        }
+    }
+
+    private void releaseContexts() {
+        for (SslContext context; (context = contexts.poll()) != null; ) {
+            ReferenceCountUtil.release(context);
         }
     }
 

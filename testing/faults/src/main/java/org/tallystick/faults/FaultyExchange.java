@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -34,6 +35,8 @@ import org.tallystick.node.local.LocalExchange;
 public final class FaultyExchange implements AutoCloseable {
     private final ExchangePlan plan;
     private final LocalExchange local;
+    private final Set<Integer> numbers = new TreeSet<>();
+    /** One for each process, by the number of its first group. */
     private final Map<Integer, FaultyMember> members = new TreeMap<>();
 
     private FaultyExchange(ExchangePlan plan, LocalExchange local) {
@@ -72,10 +75,20 @@ public final class FaultyExchange implements AutoCloseable {
      * these, so each machine must be told of each fault, with all of its members.
      */
     public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> nodesHere) throws IOException {
+        return launch(plan, nodesHere, List.of());
+    }
+
+    /** @param together those of which each member's share one process */
+    public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> nodesHere, Collection<Integer> together)
+            throws IOException {
         ExchangeFolder folder = ExchangeFolder.open(plan.folder());
-        var exchange = new FaultyExchange(plan, new LocalExchange(folder, launchFor(plan, folder)));
+        var exchange = new FaultyExchange(plan, new LocalExchange(folder, launchFor(plan, folder), together));
         try {
             for (int node : nodesHere) {
+                exchange.numbers.add(node);
+                if (exchange.local.node(node).group() != folder.groupOf(node)) {
+                    continue;
+                }
                 exchange.members.put(
                         node,
                         new FaultyMember(
@@ -110,7 +123,7 @@ public final class FaultyExchange implements AutoCloseable {
 
     /** Waits until every member on this machine is current. */
     public void awaitCurrent() {
-        members.keySet().forEach(local::awaitCurrent);
+        numbers.forEach(local::awaitCurrent);
     }
 
     /** For the members' status and logs. Kill and pause only through {@link #begin}. */

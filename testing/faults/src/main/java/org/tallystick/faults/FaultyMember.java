@@ -34,7 +34,9 @@ final class FaultyMember {
     private final ExchangeFolder folder;
     private final LocalNode node;
     private final MemberProcess process;
-    private final FaultSwitches switches;
+    /** One for each of its groups. The first also counts the faults of the whole process. */
+    private final List<FaultSwitches> switches = new ArrayList<>();
+
     private final List<Dose> doses = new ArrayList<>();
     private final @Nullable CpuThrottle throttle;
     private final IdentityHashMap<Dose, Double> cpuLimits = new IdentityHashMap<>();
@@ -44,11 +46,13 @@ final class FaultyMember {
         this.folder = folder;
         this.node = node;
         this.process = new MemberProcess(new NodeControls(node));
-        this.switches = new FaultSwitches(FaultyNodeMain.switchesFile(folder, node.member(), node.group()));
+        for (int group : node.groups()) {
+            switches.add(new FaultSwitches(FaultyNodeMain.switchesFile(folder, node.member(), group)));
+        }
         // An earlier run in this folder may have been killed with a fault in force.
         Arrays.stream(Fault.values()).forEach(this::setSwitch);
         throttle = mayStarve && CpuThrottle.isSupported()
-                ? new CpuThrottle(process, () -> switches.fire(Fault.STARVE, 1))
+                ? new CpuThrottle(process, () -> count(Fault.STARVE, true))
                 : null;
     }
 
@@ -83,7 +87,7 @@ final class FaultyMember {
     }
 
     long fired(Fault fault) {
-        return switches.fired(fault);
+        return switches.stream().mapToLong(each -> each.fired(fault)).sum();
     }
 
     boolean isRunning() {
@@ -106,13 +110,15 @@ final class FaultyMember {
     }
 
     private void count(Fault fault, boolean tookEffect) {
-        switches.fire(fault, tookEffect ? 1 : 0);
+        switches.getFirst().fire(fault, tookEffect ? 1 : 0);
     }
 
     private synchronized boolean cutPower() throws IOException {
         boolean wasRunning = process.beginOutage();
-        var unsynced = new UnsyncedWrites(FaultyNodeMain.unsyncedWritesFile(folder, node.member(), node.group()));
-        lostBytes += unsynced.cutPower(folder.dataFolder(node.member(), node.group()));
+        for (int group : node.groups()) {
+            var unsynced = new UnsyncedWrites(FaultyNodeMain.unsyncedWritesFile(folder, node.member(), group));
+            lostBytes += unsynced.cutPower(folder.dataFolder(node.member(), group));
+        }
         return wasRunning;
     }
 
@@ -143,7 +149,9 @@ final class FaultyMember {
                 millis = Math.max(millis, dose.millis());
             }
         }
-        switches.set(fault, members, millis);
+        for (FaultSwitches each : switches) {
+            each.set(fault, members, millis);
+        }
     }
 
     private record NodeControls(LocalNode node) implements MemberProcess.Controls {

@@ -50,6 +50,9 @@ public final class ClientPort implements Acceptor {
     final LongAdder olderClients = new LongAdder();
 
     private final int ownMember;
+    /** This group's part of the node's heap. */
+    private final long heapBytes;
+
     private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
@@ -60,12 +63,14 @@ public final class ClientPort implements Acceptor {
     public ClientPort(
             Seat seat,
             int maxClients,
+            long heapBytes,
             Transport transport,
             Serving serving,
             Consumer<Credential> onWelcome,
             ClientInterceptors interceptors,
             MeterRegistry meters) {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
+        this.heapBytes = heapBytes;
         this.ownMember = seat.member();
         this.shares = new ConnectionQuotas(seat, maxClients, meters);
         this.transport = transport;
@@ -90,10 +95,15 @@ public final class ClientPort implements Acceptor {
         return handshakes.listen(address, self, LIMITS, maxConnections, this);
     }
 
+    @Override
+    public long frameBudgetBytes() {
+        return heapBytes / 16;
+    }
+
     /** Most of a node's clients are its own member's, so they have the larger part. */
     @Override
     public long backlogBudgetBytes(int member) {
-        return Runtime.getRuntime().maxMemory() / (member == ownMember ? 8 : 32);
+        return heapBytes / (member == ownMember ? 8 : 32);
     }
 
     @Override

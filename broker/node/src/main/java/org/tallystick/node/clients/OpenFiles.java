@@ -33,25 +33,24 @@ public final class OpenFiles {
     }
 
     /** @throws ConfigException if the sockets that anybody may open could take the files that the node's data needs */
-    public static void requireEnough(long limit, int members) {
-        if (limit <= besidesClients(members)) {
+    public static void requireEnough(long limit, int members, int groups) {
+        if (limit / groups <= besidesClients(members)) {
             throw new ConfigException(
                     "This process may open " + limit + " files, and its data and peers alone may need "
-                            + besidesClients(members)
+                            + groups * besidesClients(members)
                             + ". No data was changed. Raise the limit, with LimitNOFILE in its service"
                             + " or with `ulimit -n`. `tally doctor` says how far.");
         }
     }
 
-    /** How many clients this process has room for, {@code wanted} at most. */
-    public static int roomForClients(int wanted, int members) {
-        long limit = limit();
+    /** How many clients a group that may open {@code limit} files has room for, {@code wanted} at most. */
+    public static int roomForClients(int wanted, long limit, int members) {
         long room = Math.max(limit - besidesClients(members), 1);
         if (room >= wanted) {
             return wanted;
         }
         LOG.info(
-                "This process may open {} files, so it takes at most {} clients. Raise the limit for more.",
+                "This process may open {} files for a group, which so takes at most {} clients. Raise the limit for more.",
                 limit,
                 room);
         return (int) room;

@@ -81,7 +81,7 @@ final class OwnNodes {
             return CompletableFuture.completedFuture(new Row(group, null, State.NOT_LISTED, null));
         }
         String address = addresses.get(group).toString();
-        return CompletableFuture.completedFuture("http://" + address + "/ready")
+        return CompletableFuture.completedFuture("http://" + address + "/ready?group=" + group)
                 .thenCompose(uri -> http.sendAsync(
                         HttpRequest.newBuilder(URI.create(uri)).build(),
                         HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES)))

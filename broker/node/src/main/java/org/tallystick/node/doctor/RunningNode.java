@@ -25,7 +25,8 @@ record RunningNode(
             return Optional.empty();
         }
         try {
-            JsonNode answer = ask(URI.create("http://" + config.httpListen() + "/ready"));
+            JsonNode answer = ask(URI.create("http://" + config.httpListen() + "/ready?group="
+                    + config.seat().groupId()));
             Seat seat = config.seat();
             boolean isThisNode = answer.path("exchange")
                             .asText()

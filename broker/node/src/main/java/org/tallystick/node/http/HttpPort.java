@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -45,7 +46,7 @@ public final class HttpPort implements AutoCloseable {
             "sun.net.httpserver.clockTick", 1000);
 
     private final Address address;
-    private final HttpRoutes routes;
+    private final Answers routes;
     private final TaskScheduler opener =
             new TaskScheduler("http-open", 1, (_, e) -> LOG.warn("Cannot serve metrics and health.", e));
 
@@ -61,7 +62,11 @@ public final class HttpPort implements AutoCloseable {
     private volatile @Nullable HttpServer server;
     private boolean hasComplained;
 
-    public HttpPort(Address address, HttpRoutes routes) {
+    public interface Answers {
+        Response answer(URI uri, boolean isCallerLocal);
+    }
+
+    public HttpPort(Address address, Answers routes) {
         this.address = address;
         this.routes = routes;
     }

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** What answers each path. Fill it before the port starts. Handlers run side by side, and may wait briefly. */
-public final class HttpRoutes {
+public final class HttpRoutes implements HttpPort.Answers {
     private final TreeMap<String, Function<URI, Response>> handlers = new TreeMap<>();
     private final Set<String> localPaths = new HashSet<>();
 
@@ -26,7 +26,8 @@ public final class HttpRoutes {
         return get(path, handler);
     }
 
-    Response answer(URI uri, boolean isCallerLocal) {
+    @Override
+    public Response answer(URI uri, boolean isCallerLocal) {
         String path = String.valueOf(uri.getRawPath());
         // Backwards, so that the longest match comes first.
         for (Map.Entry<String, Function<URI, Response>> route :

@@ -16,7 +16,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.NodeMain;
 
 /**
- * How to start a node process: {@code java DEFAULTS jvmOptions -cp classpath mainClass node.json arguments}.
+ * How to start a node process: {@code java DEFAULTS jvmOptions -cp classpath mainClass node.json... arguments}.
  *
  * @param jvmOptions they follow the defaults, and so override them
  */
@@ -57,16 +57,23 @@ public record LaunchOptions(String mainClass, String classpath, List<String> jvm
 
     @Override
     public Launched launch(ExchangeFolder folder, int member, int group) throws IOException {
+        return launch(folder, member, List.of(group));
+    }
+
+    @Override
+    public Launched launch(ExchangeFolder folder, int member, List<Integer> groups) throws IOException {
+        int group = groups.getFirst();
         // A killed process leaves its unpacked native libraries behind.
         Path temporary = folder.nodeFolder(member, group).resolve("tmp");
         Folders.delete(temporary);
         Files.createDirectories(temporary);
-        int nodesOnMachine = Math.max(folder.size(), folder.nodesOnMachineOf(member, group));
-        return ChildProcess.start(
-                command(folder.configFile(member, group), temporary, nodesOnMachine), folder.logFile(member, group));
+        int nodesOnMachine = Math.max(folder.size(), folder.nodesOnMachineOf(member, group) / groups.size());
+        List<Path> configFiles =
+                groups.stream().map(each -> folder.configFile(member, each)).toList();
+        return ChildProcess.start(command(configFiles, temporary, nodesOnMachine), folder.logFile(member, group));
     }
 
-    List<String> command(Path configFile, Path temporaryFolder, int nodesOnMachine) {
+    List<String> command(List<Path> configFiles, Path temporaryFolder, int nodesOnMachine) {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         boolean choosesCollector = jvmOptions.stream().anyMatch(LaunchOptions::choosesCollector);
@@ -85,7 +92,8 @@ public record LaunchOptions(String mainClass, String classpath, List<String> jvm
         command.add("-Djava.io.tmpdir=" + temporaryFolder);
         command.addAll(InheritedCache.optionsFor(classpath));
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", classpath, mainClass, configFile.toString()));
+        command.addAll(List.of("-cp", classpath, mainClass));
+        configFiles.forEach(file -> command.add(file.toString()));
         command.addAll(arguments);
         return command;
     }

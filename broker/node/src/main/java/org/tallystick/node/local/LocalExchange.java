@@ -2,6 +2,8 @@ package org.tallystick.node.local;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,15 +26,31 @@ public final class LocalExchange implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final ExchangeFolder folder;
+    private final List<LocalNode> byNumber = new ArrayList<>();
     private final List<LocalNode> nodes;
     private final StatusProbe probe;
 
-    /** Starts nothing: call {@link #startAll}, or start the {@link #node}s that belong on this machine. */
+    /** Each group of each member has a node of its own. Starts nothing: call {@link #startAll}, or start the {@link #node}s that belong on this machine. */
     public LocalExchange(ExchangeFolder folder, NodeLauncher launch) {
+        this(folder, launch, List.of());
+    }
+
+    /** @param together numbers of which each member's share one node, so that {@link #node} is the same for them */
+    public LocalExchange(ExchangeFolder folder, NodeLauncher launch, Collection<Integer> together) {
         this.folder = folder;
-        nodes = IntStream.range(0, folder.nodeCount())
-                .mapToObj(node -> new LocalNode(folder, folder.memberOf(node), folder.groupOf(node), launch))
-                .toList();
+        for (int number = 0; number < folder.nodeCount(); number++) {
+            int member = folder.memberOf(number);
+            List<Integer> groups = together.contains(number)
+                    ? together.stream()
+                            .filter(other -> folder.memberOf(other) == member)
+                            .map(folder::groupOf)
+                            .sorted()
+                            .toList()
+                    : List.of(folder.groupOf(number));
+            int first = folder.nodeNumber(member, groups.getFirst());
+            byNumber.add(first < number ? byNumber.get(first) : new LocalNode(folder, member, groups, launch));
+        }
+        nodes = byNumber.stream().distinct().toList();
         probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
     }
 
@@ -63,7 +81,7 @@ public final class LocalExchange implements AutoCloseable {
     }
 
     public LocalNode node(int number) {
-        return nodes.get(number);
+        return byNumber.get(number);
     }
 
     public List<LocalNode> nodes() {
@@ -73,7 +91,7 @@ public final class LocalExchange implements AutoCloseable {
     /** Starts those that are not running, and returns once every member is current. */
     public void startAll() {
         nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
-        IntStream.range(0, nodes.size()).forEach(this::awaitCurrent);
+        IntStream.range(0, byNumber.size()).forEach(this::awaitCurrent);
     }
 
     /** kill -9 of all at the same moment. */

@@ -26,28 +26,36 @@ public final class LocalNode {
     private final ExchangeFolder folder;
     private final int member;
     private final int group;
+    private final List<Integer> groups;
     private final List<String> unexpectedExits = new ArrayList<>();
     private NodeLauncher launch;
     private @Nullable Launched running;
     private @Nullable Launched asked;
 
-    LocalNode(ExchangeFolder folder, int member, int group, NodeLauncher launch) {
-        this.group = group;
+    LocalNode(ExchangeFolder folder, int member, List<Integer> groups, NodeLauncher launch) {
+        this.groups = List.copyOf(groups);
+        group = groups.getFirst();
         this.folder = folder;
         this.member = member;
         this.launch = launch;
     }
 
     public String name() {
-        return folder.roster().memberName(member) + (group == 0 ? "" : " in group " + group);
+        return folder.roster().memberName(member)
+                + (groups.size() > 1 ? " in groups " + groups : group == 0 ? "" : " in group " + group);
     }
 
     public int member() {
         return member;
     }
 
+    /** The first of its groups, in whose folder it logs. */
     public int group() {
         return group;
+    }
+
+    public List<Integer> groups() {
+        return groups;
     }
 
     /** Starts it as it was last started. Returns without waiting for it to be ready. */
@@ -61,16 +69,18 @@ public final class LocalNode {
         }
         launch = how;
         try {
-            KeyFile.makePrivate(folder.keyFile(member, group));
-            permitUpgrade();
-            running = how.launch(folder, member, group);
+            for (int each : groups) {
+                KeyFile.makePrivate(folder.keyFile(member, each));
+                permitUpgrade(each);
+            }
+            running = how.launch(folder, member, groups);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the node of " + name(), e);
         }
     }
 
     /** A whole exchange in one folder is copied with its marks, so a copy of level 1 is as good as one of a later level. */
-    private void permitUpgrade() throws IOException {
+    private void permitUpgrade(int group) throws IOException {
         if (FirstStart.isOfLevelOne(folder.dataFolder(member, group))) {
             var _ = FirstStart.permit(folder.keyFile(member, group));
         }
@@ -106,12 +116,14 @@ public final class LocalNode {
     public synchronized void wipe() {
         kill();
         try {
-            NodeConfig config = NodeConfig.read(folder.configFile(member, group));
-            Files.deleteIfExists(RollbackMark.fileOf(config));
-            for (Path copy : config.rosterCopies()) {
-                Files.deleteIfExists(copy);
+            for (int each : groups) {
+                NodeConfig config = NodeConfig.read(folder.configFile(member, each));
+                Files.deleteIfExists(RollbackMark.fileOf(config));
+                for (Path copy : config.rosterCopies()) {
+                    Files.deleteIfExists(copy);
+                }
+                Folders.delete(folder.dataFolder(member, each));
             }
-            Folders.delete(folder.dataFolder(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot delete the data of " + name(), e);
         }

@@ -86,7 +86,7 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
         event.prepareForDeferredProcessing();
         List<Marker> markers = event.getMarkerList();
         boolean isMarked = markers != null && !markers.isEmpty();
-        String source = event.getLoggerName() + " " + event.getLevel();
+        String source = event.getLoggerName() + " " + event.getLevel() + " " + LogLines.groupOf(event);
         String kind = isMarked ? source + markers : kindByWords(source, event);
         int lines = isMarked ? 1 : LINES_PER_KIND;
         Ration ration = byKind.computeIfAbsent(kind, _ -> beginPeriod(kind, lines));
@@ -143,6 +143,7 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
         if (--waitingLines == 0 && droppedLines > 0) {
             var notice = new LoggingEvent();
             notice.setInstant(Instant.now());
+            notice.setMDCPropertyMap(Map.of());
             notice.setLevel(Level.WARN);
             notice.setLoggerName(LogLimiter.class.getName());
             notice.setMessage("This log was not being read. Lines dropped: " + droppedLines + ".");
@@ -154,6 +155,7 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
     private static ILoggingEvent summary(ILoggingEvent last, long held) {
         var summary = new LoggingEvent();
         summary.setInstant(last.getInstant());
+        summary.setMDCPropertyMap(last.getMDCPropertyMap());
         summary.setLevel(last.getLevel());
         summary.setLoggerName(last.getLoggerName());
         summary.setThreadName(last.getThreadName());

@@ -10,7 +10,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 import org.slf4j.event.KeyValuePair;
 import org.tallystick.ledger.roster.Seat;
 
@@ -18,16 +20,38 @@ import org.tallystick.ledger.roster.Seat;
 public final class LogLines extends LayoutBase<ILoggingEvent> {
     private static final DateTimeFormatter TIME =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+    private static final String GROUP = "group";
     private static final int MAX_MESSAGE_CHARS = 4000;
 
     private boolean isJson;
 
-    /** From now on, JSON lines say which node wrote them. */
-    public static void nameNode(Seat seat) {
+    /** From now on, JSON lines say which node wrote them. They name the group of a node that has only one. */
+    public static void nameNode(Seat seat, int groups) {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
             context.putProperty("member", seat.roster().memberName(seat.member()));
-            context.putProperty("group", Integer.toString(seat.groupId()));
+            if (groups == 1) {
+                context.putProperty(GROUP, Integer.toString(seat.groupId()));
+            }
         }
+    }
+
+    /** In a node with several groups, this thread's lines are about that one. So are those of the workers that it makes. */
+    public static void nameGroup(int group) {
+        MDC.put(GROUP, Integer.toString(group));
+    }
+
+    /** Names this thread's group, if it has one, on the thread that runs the result. */
+    public static Runnable contextForAnotherThread() {
+        String group = MDC.get(GROUP);
+        return () -> {
+            if (group != null && MDC.get(GROUP) == null) {
+                MDC.put(GROUP, group);
+            }
+        };
+    }
+
+    static @Nullable String groupOf(ILoggingEvent event) {
+        return event.getMDCPropertyMap().get(GROUP);
     }
 
     public void setFormat(String format) {
@@ -46,7 +70,9 @@ public final class LogLines extends LayoutBase<ILoggingEvent> {
                 .put("time", TIME.format(event.getInstant()))
                 .put("level", event.getLevel().toString())
                 .put("member", getContext().getProperty("member"))
-                .put("group", getContext().getProperty("group"))
+                .put(
+                        GROUP,
+                        groupOf(event) != null ? groupOf(event) : getContext().getProperty(GROUP))
                 .put("source", logger.substring(logger.lastIndexOf('.') + 1))
                 .put("thread", event.getThreadName())
                 .put("message", message(event));
@@ -64,6 +90,9 @@ public final class LogLines extends LayoutBase<ILoggingEvent> {
         var line =
                 new StringBuilder(TIME.format(event.getInstant())).append(' ').append(level);
         line.repeat(' ', 6 - level.length());
+        if (groupOf(event) != null) {
+            line.append("[group ").append(groupOf(event)).append("] ");
+        }
         String trace =
                 event.getThrowableProxy() == null ? "" : "\n" + ThrowableProxyUtil.asString(event.getThrowableProxy());
         // Some of a message may be another organization's words. Only an event starts at the margin.

@@ -82,7 +82,8 @@ public final class OutboundPeers implements PeerSender {
                             new OutboundLink(
                                     lane,
                                     maxQueuedBytes(lane),
-                                    () -> self.roster().memberName(peer.member()),
+                                    () -> self.roster().memberName(peer.member())
+                                            + (seat.groupId() == 0 ? "" : " in group " + seat.groupId()),
                                     loop,
                                     dial));
                 }

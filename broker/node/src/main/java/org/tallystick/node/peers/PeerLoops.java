@@ -1,6 +1,5 @@
 package org.tallystick.node.peers;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.transport.Loop;
@@ -8,23 +7,50 @@ import org.tallystick.transport.Transport;
 
 /** The network threads that face peers, and which traffic runs on which. Votes share a thread with nothing else. */
 public final class PeerLoops implements AutoCloseable {
-    private final List<Transport> all = new ArrayList<>();
     /** A node sends its votes just when its peers' arrive, so on one thread they share a wake-up. */
-    private final Transport votes = start("votes", 1);
+    private final Transport votes;
 
-    private final Transport dataOut = start("data-out", 1);
-    private final Transport views = start("views", 1);
-    private final Transport historyOut = start("history-out", 1);
-    private final Transport historyIn;
+    private final Transport dataOut;
+    private final Transport views;
+    private final Transport historyOut;
+    /** A wave's proposals come together, so on few threads they cost few wake-ups. */
     private final Transport dataIn;
+    /** A node that is catching up gets as history all that it would otherwise get as proposals. */
+    private final Transport historyIn;
+
     private final int self;
+    private final int place;
+
+    /** @param laneThreads how many there are of each kind of which a group uses one */
+    public PeerLoops(int self, int dataThreads, int laneThreads) {
+        this.self = self;
+        place = 0;
+        votes = Transport.prompt("votes", laneThreads);
+        dataOut = Transport.prompt("data-out", laneThreads);
+        views = Transport.prompt("views", laneThreads);
+        historyOut = Transport.prompt("history-out", laneThreads);
+        dataIn = Transport.prompt("data-in", dataThreads);
+        historyIn = Transport.prompt("history-in", dataThreads);
+    }
 
     public PeerLoops(int self, int dataThreads) {
+        this(self, dataThreads, 1);
+    }
+
+    private PeerLoops(PeerLoops owner, int self, int place) {
         this.self = self;
-        // A wave's proposals come together, so on few threads they cost few wake-ups.
-        dataIn = start("data-in", dataThreads);
-        // A node that is catching up gets as history all that it would otherwise get as proposals.
-        historyIn = start("history-in", dataThreads);
+        this.place = place;
+        votes = owner.votes.shareOne(place);
+        dataOut = owner.dataOut.shareOne(place);
+        views = owner.views.shareOne(place);
+        historyOut = owner.historyOut.shareOne(place);
+        dataIn = owner.dataIn.share();
+        historyIn = owner.historyIn.share();
+    }
+
+    /** One group's share of these threads. Closing it leaves the others' connections alone. */
+    public PeerLoops share(int member, int placeInNode) {
+        return new PeerLoops(this, member, placeInNode);
     }
 
     /** Anyone can make a node shake hands, so that happens where a delay does least harm. */
@@ -48,17 +74,11 @@ public final class PeerLoops implements AutoCloseable {
             case VIEWS -> views.loops();
             case HISTORY -> historyIn.loops();
         };
-        return loops.get((sender < self ? sender : sender - 1) % loops.size());
+        return loops.get((place + (sender < self ? sender : sender - 1)) % loops.size());
     }
 
     @Override
     public void close() {
-        all.forEach(Transport::close);
-    }
-
-    private Transport start(String name, int threads) {
-        var transport = Transport.prompt(name, threads);
-        all.add(transport);
-        return transport;
+        List.of(votes, dataOut, views, historyOut, dataIn, historyIn).forEach(Transport::close);
     }
 }

@@ -25,6 +25,9 @@ public final class ShareGauges {
     private static final int HEAP_BYTES_PER_ROW = 250;
 
     private final Seat seat;
+    /** This group's part of the node's heap. */
+    private final long heapBytes;
+
     private final ReplicaInbox inbox;
     private final MeterRegistry meters;
     private volatile List<SharesInUse> shares = List.of();
@@ -32,7 +35,8 @@ public final class ShareGauges {
     private volatile long proposalsAwaitingVote;
     private boolean hasWarned;
 
-    public ShareGauges(Seat seat, ReplicaInbox inbox, MeterRegistry meters) {
+    public ShareGauges(Seat seat, long heapBytes, ReplicaInbox inbox, MeterRegistry meters) {
+        this.heapBytes = heapBytes;
         this.seat = seat;
         this.inbox = inbox;
         this.meters = meters;
@@ -95,12 +99,11 @@ public final class ShareGauges {
 
     private void warnIfTooLarge() {
         long bytes = ids.stream().mapToLong(PublisherIdsInUse::budget).sum() * HEAP_BYTES_PER_ROW;
-        long heapBytes = Runtime.getRuntime().maxMemory();
         if (bytes > heapBytes / 2 && !hasWarned) {
             hasWarned = true;
             LOG.warn(
-                    "If all members used up their budgets of publisher IDs in this node's partitions, that would take {} MiB,"
-                            + " which is over half of its heap of {} MiB. Give it more, with -Xmx in TALLY_JAVA_OPTS.",
+                    "If all members used up their budgets of publisher IDs in this group's partitions, that would take {} MiB,"
+                            + " which is over half of its {} MiB of the heap. Give the node more, with -Xmx in TALLY_JAVA_OPTS.",
                     bytes / Limits.MIB,
                     heapBytes / Limits.MIB);
         }

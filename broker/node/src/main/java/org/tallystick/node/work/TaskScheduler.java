@@ -1,10 +1,13 @@
 package org.tallystick.node.work;
 
+import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 import org.tallystick.node.logs.LogLimiter;
 
 /** A worker on plain threads. None is ever interrupted, because an interrupt closes the file that a thread is using. */
@@ -16,9 +19,14 @@ public final class TaskScheduler implements Worker, AutoCloseable {
 
     public TaskScheduler(String name, int size, Thread.UncaughtExceptionHandler onFailure) {
         this.onFailure = onFailure;
+        ThreadFactory named = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+        Map<String, String> logContext = MDC.getCopyOfContextMap();
         threads = new ScheduledThreadPoolExecutor(
                 size,
-                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                work -> named.newThread(() -> {
+                    MDC.setContextMap(logContext);
+                    work.run();
+                }),
                 new ThreadPoolExecutor.DiscardPolicy());
         threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }

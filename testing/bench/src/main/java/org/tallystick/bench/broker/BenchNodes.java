@@ -27,7 +27,7 @@ public interface BenchNodes extends AutoCloseable {
     /** How often the fault really took effect on this machine. Asked once, some time after its end. */
     long fired(FaultSpec fault) throws IOException, InterruptedException;
 
-    /** The member's process, or empty while it is down. The runner reads its CPU time and memory from the system. */
+    /** The member's process, or empty while it is down or if another group stands for it. The runner reads its CPU time and memory from the system. */
     OptionalLong pid(int member);
 
     Path dataFolder(int member);

@@ -20,6 +20,7 @@ public record Plan(
         double clientScale,
         String target,
         int groups,
+        boolean processPerGroup,
         boolean shareVerification,
         boolean encrypted,
         Map<String, String> cold,
@@ -33,6 +34,11 @@ public record Plan(
 
     public int nodeCount() {
         return groups * Workload.MEMBERS;
+    }
+
+    /** How many node processes there are, if all run on one machine. */
+    public int processCount() {
+        return processPerGroup ? nodeCount() : Workload.MEMBERS;
     }
 
     public Workload workload() {

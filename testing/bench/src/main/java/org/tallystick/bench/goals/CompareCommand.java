@@ -59,7 +59,7 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--pin", description = "Gives each node cores of its own, in both versions.")
     private boolean pins;
 
-    @Option(names = "--groups", paramLabel = "N", description = "How many groups of seven nodes. Default: 1.")
+    @Option(names = "--groups", paramLabel = "N", description = "How many groups. Default: 1.")
     private int groups = 1;
 
     @Override
@@ -94,7 +94,8 @@ public final class CompareCommand implements Callable<Integer> {
 
     private RunLine run(Side side, Path checkout, @Nullable Double scale, Path folder)
             throws IOException, InterruptedException {
-        try (CorePinning pinning = pins ? CorePinning.start(groups * Workload.MEMBERS) : null) {
+        int processes = options.contains("--process-per-group") ? groups : 1;
+        try (CorePinning pinning = pins ? CorePinning.start(processes * Workload.MEMBERS) : null) {
             var command = new ArrayList<>(pinning == null ? List.of() : pinning.commandPrefix());
             command.addAll(List.of(checkout.resolve("tally").toString(), "bench", workload.toString()));
             command.addAll(List.of("--out", folder.toString(), "--groups", Integer.toString(groups)));

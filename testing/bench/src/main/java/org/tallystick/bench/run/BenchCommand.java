@@ -79,7 +79,7 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
                     "Name a workload and a folder: tally bench workloads/peak.yaml --out DIR. See --help for more.");
         }
         Plan plan = options.plan(workload, List.of());
-        try (CorePinning pinning = pins ? CorePinning.start(plan.nodeCount()) : null;
+        try (CorePinning pinning = pins ? CorePinning.start(plan.processCount()) : null;
                 var workspace = new RunWorkspace(out, keep, pinning == null ? List.of() : pinning.commandPrefix())) {
             return new LocalRun(plan, workspace).run(out);
         }

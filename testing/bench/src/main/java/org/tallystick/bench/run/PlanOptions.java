@@ -31,8 +31,12 @@ final class PlanOptions {
             description = "tallystick (the default), gateway, kafka or kafka-fsync.")
     private String target = "tallystick";
 
-    @Option(names = "--groups", paramLabel = "N", description = "How many groups of seven nodes. Default: 1.")
+    @Option(names = "--groups", paramLabel = "N", description = "How many groups. Default: 1.")
     private int groups = 1;
+
+    // It gains nothing but a measurement: see journal/several-groups-in-a-node.md. Turn it on to compare.
+    @Option(names = "--process-per-group", description = "Run each group of a member in a process of its own.")
+    private boolean processPerGroup;
 
     // Off by default, because real clients share no results, and workloads/README.md says that these must not. Turn it
     // on when the clients would otherwise take the cores that the brokers need. A message and its four deliveries cost
@@ -98,6 +102,7 @@ final class PlanOptions {
                 workload.clientScale(),
                 target,
                 groups,
+                processPerGroup && groups > 1,
                 shareVerification,
                 encrypted,
                 cold,

@@ -24,6 +24,8 @@ final class Targets {
     }
 
     static BenchTarget of(RunFolder folder) throws IOException {
-        return named(folder.plan().target());
+        return folder.plan().processPerGroup()
+                ? new TallystickTarget(true)
+                : named(folder.plan().target());
     }
 }

@@ -76,6 +76,7 @@ class ReportBuilderTest {
                 1,
                 false,
                 false,
+                false,
                 Map.of(),
                 List.of(Cohort.everyone(1)),
                 List.of(),

@@ -19,12 +19,17 @@ import org.tallystick.node.local.ExchangeFolder;
 public final class FaultyNodeMain {
     private FaultyNodeMain() {}
 
-    /** Takes the node's configuration file, the exchange's folder, a bit for each member that may lie, and then each member's {@code rtt_ms}, if any. */
+    /** Takes the node's configuration files, the exchange's folder, a bit for each member that may lie, and then each member's {@code rtt_ms}, if any. */
     public static void main(String[] args) {
-        ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
+        List<Path> files = Arrays.stream(args)
+                .takeWhile(arg -> arg.endsWith(".json"))
+                .map(Path::of)
+                .toList();
+        ExchangeFolder folder = ExchangeFolder.open(Path.of(args[files.size()]));
+        long liars = Long.parseLong(args[files.size() + 1]);
         List<Double> rttMillis =
-                Arrays.stream(args).skip(3).map(Double::valueOf).toList();
-        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder, Long.parseLong(args[2]), rttMillis));
+                Arrays.stream(args).skip(files.size() + 2L).map(Double::valueOf).toList();
+        NodeMain.run(files, config -> interceptors(config, folder, liars, rttMillis));
     }
 
     public static Path switchesFile(ExchangeFolder folder, int member, int group) {

@@ -49,7 +49,11 @@ final class TallystickNodes implements BenchNodes {
     private final Map<Integer, NodeCounters> counters = new TreeMap<>();
     private final Map<Integer, ActiveFault> faults = new ConcurrentHashMap<>();
 
-    TallystickNodes(ExchangeFolder folder, Workload workload, List<Integer> nodes, Path logs) throws IOException {
+    TallystickNodes(ExchangeFolder folder, Workload workload, List<Integer> nodes, boolean isSplit, Path logs)
+            throws IOException {
+        int processes = isSplit
+                ? nodes.size()
+                : (int) nodes.stream().map(folder::memberOf).distinct().count();
         for (int node : nodes) {
             Path kept = logs.resolve("member-" + node + ".log");
             Path log = folder.logFile(folder.memberOf(node), folder.groupOf(node));
@@ -67,8 +71,9 @@ final class TallystickNodes implements BenchNodes {
                                 .flatMap(fault -> fault.members().stream())
                                 .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
-                        .withJvmOptions(javaOptions(nodes.size())),
-                nodes);
+                        .withJvmOptions(javaOptions(processes)),
+                nodes,
+                isSplit ? List.of() : nodes);
 
         for (int node : nodes) {
             watchers.put(
@@ -78,7 +83,7 @@ final class TallystickNodes implements BenchNodes {
                             ClientOptions.DEFAULT
                                     .withOnlyMember(folder.memberOf(node))
                                     .withRequestTimeout(STATUS_TIMEOUT)));
-            counters.put(node, new NodeCounters(() -> status(node, false), () -> pid(node)));
+            counters.put(node, new NodeCounters(() -> status(node, false), () -> exchange.pid(node)));
         }
     }
 
@@ -124,7 +129,12 @@ final class TallystickNodes implements BenchNodes {
 
     @Override
     public OptionalLong pid(int node) {
-        return exchange.pid(node);
+        return isFirstOfItsProcess(node) ? exchange.pid(node) : OptionalLong.empty();
+    }
+
+    /** What a process uses is counted once, for its first group. */
+    private boolean isFirstOfItsProcess(int node) {
+        return exchange.local().node(node).group() == exchange.folder().groupOf(node);
     }
 
     @Override
@@ -141,7 +151,10 @@ final class TallystickNodes implements BenchNodes {
 
     @Override
     public Counters counters(int node) {
-        return Objects.requireNonNull(counters.get(node)).read();
+        Counters read = Objects.requireNonNull(counters.get(node)).read();
+        return isFirstOfItsProcess(node)
+                ? read
+                : new Counters(read.bytesSent(), read.leaderChanges(), read.signatureChecks(), read.signings(), 0);
     }
 
     /** Goes by the middle view among the nodes that answer promptly, as one may be behind and another ahead. */

@@ -14,7 +14,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
-/** An exchange of seven members with one node each in every group. */
+/** An exchange of seven members each of which hosts every group. */
 public final class TallystickTarget implements BenchTarget {
     /** On named hosts, member m listens on these ports plus m, so that members can share a host. */
     private static final int FIRST_PEER_PORT = 7100;
@@ -25,6 +25,17 @@ public final class TallystickTarget implements BenchTarget {
 
     /** The node of docs/guides/sizing.md. Every limit is then in force as it would be for our users, whatever machine runs the workload. */
     private static final int DISK_GIB = 32 * 1024;
+
+    private final boolean isSplit;
+
+    /** @param isSplit whether each group has a process of its own, in place of one for all of a member's groups on a machine */
+    public TallystickTarget(boolean isSplit) {
+        this.isSplit = isSplit;
+    }
+
+    public TallystickTarget() {
+        this(false);
+    }
 
     @Override
     public void prepare(Path folder, Workload workload, int groups, List<String> hosts) {
@@ -56,7 +67,7 @@ public final class TallystickTarget implements BenchTarget {
     @Override
     public BenchNodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
             throws IOException {
-        return new TallystickNodes(ExchangeFolder.open(folder), workload, members, logs);
+        return new TallystickNodes(ExchangeFolder.open(folder), workload, members, isSplit, logs);
     }
 
     @Override

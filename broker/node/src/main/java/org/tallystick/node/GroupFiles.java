@@ -1,0 +1,74 @@
+package org.tallystick.node;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.JsonSection;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.storage.journal.FolderStamp;
+
+/**
+ * Where a node's configuration puts one group's keys, data and ports. With "group" each setting is the thing itself. With "groups",
+ * the paths are folders that hold a part for each group, and the ports are those of group 0.
+ *
+ * @param next the key file to go on with, if there is one
+ */
+public record GroupFiles(Path keys, @Nullable Path next, Path data, int portOffset) {
+    private static final int MAX_PORT = 65_535;
+
+    public static Path keyFile(Path folder, int group) {
+        return folder.resolve("group-" + group + ".key");
+    }
+
+    /** The groups that a configuration lists, of those up to {@code max}. */
+    static List<Integer> listedIn(JsonSection in, int max) {
+        boolean hasOne = in.has("group");
+        if (!in.has("groups")) {
+            return List.of(in.integer("group", 0, max, 0));
+        }
+        if (hasOne) {
+            throw in.wrong("group", "cannot stand beside \"groups\". Keep one of them");
+        }
+        return in.distinctIntegers("groups", 0, max);
+    }
+
+    static GroupFiles of(JsonSection in, int group) {
+        Path keys = in.path("keys");
+        Path data = in.path("data");
+        Path next = in.has("nextKeys") ? in.path("nextKeys") : null;
+        if (!in.has("groups")) {
+            return new GroupFiles(keys, next, data, 0);
+        }
+        if (Files.isRegularFile(keys) || (next != null && Files.isRegularFile(next))) {
+            throw in.wrong(
+                    Files.isRegularFile(keys) ? "keys" : "nextKeys",
+                    "names a file. Beside \"groups\" it names a folder, with group-N.key for each group N");
+        }
+        if (Files.exists(data.resolve(FolderStamp.FILE))) {
+            throw in.wrong(
+                    "data",
+                    "names the data of a single group. Beside \"groups\" it names a folder with group-N for each group N."
+                            + " No data was changed. Stop the node, and move what " + data
+                            + " holds into its group's folder there");
+        }
+        // A change of the roster may give only some groups new keys.
+        return new GroupFiles(
+                keyFile(keys, group),
+                next != null && Files.exists(keyFile(next, group)) ? keyFile(next, group) : null,
+                data.resolve("group-" + group),
+                group);
+    }
+
+    /** The address in that setting, or else the roster's. */
+    Address listen(JsonSection in, String setting, Address listed) {
+        if (!in.has(setting)) {
+            return listed;
+        }
+        Address first = in.address(setting);
+        if (first.port() + portOffset > MAX_PORT) {
+            throw in.wrong(setting, "leaves no port for group " + portOffset + ". Choose a lower one");
+        }
+        return new Address(first.host(), first.port() + portOffset);
+    }
+}

@@ -1,0 +1,93 @@
+package org.tallystick.node;
+
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.config.ConfigException;
+import org.tallystick.storage.device.StorageException;
+
+/** Keeps one group's {@link Node} running, and starts it anew whenever the roster replaces it. That disturbs no other group. */
+final class GroupRun implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupRun.class);
+
+    private final Supplier<NodeConfig> configs;
+    private final Function<NodeConfig, Node> starter;
+    private volatile boolean isAskedToStop;
+    private volatile @Nullable Node current;
+    private volatile @Nullable RuntimeException refusal;
+
+    /** @param configs reads the group's configuration as it is now, and checks it against the process */
+    GroupRun(Supplier<NodeConfig> configs, Function<NodeConfig, Node> starter) {
+        this.configs = configs;
+        this.starter = starter;
+    }
+
+    /** Returns once the group has stopped, or if it cannot start. */
+    @Override
+    public void run() {
+        try {
+            while (!isAskedToStop) {
+                // Once the roster has changed the group's keys or addresses, this finds the next ones or says why it
+                // cannot go on.
+                NodeConfig config = configs.get();
+                Preflight.awaitAddresses(config, () -> isAskedToStop);
+                if (!isAskedToStop) {
+                    runUntilReplaced(config);
+                }
+            }
+        } catch (ConfigException | StorageException e) {
+            refusal = e;
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("Nothing interrupts a group's thread", e);
+        }
+    }
+
+    private void runUntilReplaced(NodeConfig config) throws InterruptedException {
+        try (Node node = starter.apply(config)) {
+            current = node;
+            if (!isAskedToStop) {
+                node.awaitReplacement();
+            }
+            if (isAskedToStop) {
+                leave(node, config.handOverLimit());
+            }
+        } finally {
+            current = null;
+        }
+    }
+
+    private static void leave(Node node, Duration limit) throws InterruptedException {
+        if (!node.leave(limit) && limit.isPositive()) {
+            LOG.warn(
+                    "Handing over took more than {} s. Nothing is lost, but some messages will be late.",
+                    limit.toSeconds());
+        }
+    }
+
+    /** Returns at once, and says whether there is a node that now hands over and closes. */
+    boolean askToStop() {
+        isAskedToStop = true;
+        Node node = current;
+        if (node != null) {
+            node.endWait();
+        }
+        return node != null;
+    }
+
+    boolean isAskedToStop() {
+        return isAskedToStop;
+    }
+
+    boolean isServing() {
+        return current != null;
+    }
+
+    /** Why the group could not start, if so. */
+    @Nullable
+    RuntimeException refusal() {
+        return refusal;
+    }
+}
