@@ -99,11 +99,14 @@ public final class FirstStart {
 
     /** @throws ConfigException if only the operator can tell, or the permit cannot be used up */
     boolean isDue() throws IOException {
+        Seat seat = config.seat();
+        // It may have filled its folder as a candidate, which signs nothing.
+        boolean isNewSeat =
+                seat.member() >= seat.roster().seatHistory().founders().size();
         if (mark.hasBegun()) {
             return false;
-        } else if (!Files.exists(stamp)) {
+        } else if (isNewSeat || !Files.exists(stamp)) {
             // Later keys of a seat join a group that has voted before them.
-            Seat seat = config.seat();
             return seat.roster().keyPeriods(seat.groupId(), seat.member()).size() == 1 && hasPermit();
         } else if (!isOfLevelOne(config.dataFolder())) {
             return false;

@@ -1,6 +1,7 @@
 package org.tallystick.node;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,21 @@ import org.tallystick.storage.device.StorageException;
 final class GroupRun implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRun.class);
 
+    /** See {@link CandidateNode#run}. */
+    interface CandidateRun {
+        void run(NodeConfig config, BooleanSupplier isCalledOff) throws InterruptedException;
+    }
+
     private final Supplier<NodeConfig> configs;
     private final Function<NodeConfig, Node> starter;
+    private final CandidateRun candidacy;
     private volatile boolean isAskedToStop;
     private volatile @Nullable Node current;
     private volatile @Nullable RuntimeException refusal;
 
     /** @param configs reads the group's configuration as it is now, and checks it against the process */
-    GroupRun(Supplier<NodeConfig> configs, Function<NodeConfig, Node> starter) {
+    GroupRun(Supplier<NodeConfig> configs, Function<NodeConfig, Node> starter, CandidateRun candidacy) {
+        this.candidacy = candidacy;
         this.configs = configs;
         this.starter = starter;
     }
@@ -33,6 +41,10 @@ final class GroupRun implements Runnable {
                 // Once the roster has changed the group's keys or addresses, this finds the next ones or says why it
                 // cannot go on.
                 NodeConfig config = configs.get();
+                if (config.isCandidate()) {
+                    candidacy.run(config, () -> isAskedToStop);
+                    continue;
+                }
                 Preflight.awaitAddresses(config, () -> isAskedToStop);
                 if (!isAskedToStop) {
                     runUntilReplaced(config);

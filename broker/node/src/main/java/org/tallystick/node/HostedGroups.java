@@ -145,7 +145,8 @@ final class HostedGroups {
     private void start(Path file, Listing listing, int group) {
         var run = new GroupRun(
                 () -> admitted(NodeConfig.read(file, group, listing.places)),
-                config -> Node.start(config, sharedParts(config), interceptors.apply(config), onFailure));
+                config -> Node.start(config, sharedParts(config), interceptors.apply(config), onFailure),
+                (config, isCalledOff) -> CandidateNode.run(config, places, isCalledOff, onFailure));
         Thread thread = Thread.ofPlatform().name("group-" + group).unstarted(() -> {
             if (places > 1) {
                 LogLines.nameGroup(group);
@@ -158,7 +159,7 @@ final class HostedGroups {
     }
 
     private synchronized NodeConfig admitted(NodeConfig config) {
-        if (first == null) {
+        if (first == null || first.isCandidate()) {
             first = config;
             LogLines.nameNode(config.seat(), places);
         }

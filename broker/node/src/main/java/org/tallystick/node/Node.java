@@ -29,6 +29,7 @@ import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.monitor.NodePorts;
+import org.tallystick.node.peers.CandidateLinks;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.Introductions;
@@ -165,6 +166,7 @@ public final class Node implements AutoCloseable {
                 platform.peerLoops,
                 platform.outbound,
                 children,
+                parts.add(new CandidateLinks(seat, node.candidates()), CandidateLinks::close),
                 introductions,
                 platform.replicaThread,
                 interceptors::fromPeers,

@@ -96,12 +96,25 @@ public record NodeConfig(
         if (groups.size() > 1) {
             throw new ConfigException(file + " lists the groups " + groups + ". Say which one is meant, with --group.");
         }
-        return read(file, groups.getFirst(), 1);
+        return read(file, groups.getFirst(), 1).seated();
     }
 
     /** One group's part. A file that has "groups" need not list it now. */
     public static NodeConfig read(Path file, int group) {
-        return read(file, group, groupsIn(file).size());
+        return read(file, group, groupsIn(file).size()).seated();
+    }
+
+    /** True while its member is {@code "joining"}. Its seat is then the one after the roster's last, and it has no addresses. */
+    boolean isCandidate() {
+        return !seat.generation().hasSeat(seat.member());
+    }
+
+    private NodeConfig seated() {
+        if (isCandidate()) {
+            throw new ConfigException("The member in " + file + " has no seat in the roster yet. Until that is enacted,"
+                    + " its node can only fetch the history: `tally node " + file + "`.");
+        }
+        return this;
     }
 
     /** @param sharers how many groups divide the file's budgets among them */
@@ -186,9 +199,12 @@ public record NodeConfig(
         }
         Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
         requireSeat(in, roster);
-        var seat = new Seat(grown, group, in.member("member", roster));
-        NodeEntry listed = seat.group().node(seat.member());
-        HeldKeys inUse = listedKeys(in, files, seat);
+        boolean isCandidate = in.flag("joining") && !roster.memberNames().contains(in.text("member"));
+        var seat = new Seat(grown, group, isCandidate ? roster.members().size() : in.member("member", roster));
+        HeldKeys inUse = isCandidate ? HeldKeys.in(files.keys()) : listedKeys(in, files, seat);
+        NodeEntry listed = isCandidate
+                ? new NodeEntry(inUse.keys.publicKeys(), new Address("unlisted", 1), new Address("unlisted", 2))
+                : seat.group().node(seat.member());
         Address peerListen = files.listen(in, "peerListen", listed.peerAddress());
         Address clientListen = files.listen(in, "clientListen", listed.clientAddress());
         if (peerListen.equals(clientListen)) {
@@ -284,7 +300,7 @@ public record NodeConfig(
         List<HeldKeys> held = named.stream()
                 // The old file is to be destroyed as soon as the next is in use.
                 .filter(file -> file.equals(named.getLast()) || Files.exists(file))
-                .map(file -> new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file))))
+                .map(HeldKeys::in)
                 .toList();
         String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
         for (HeldKeys each : held) {
@@ -316,7 +332,11 @@ public record NodeConfig(
                         + " writes once the change is enacted");
     }
 
-    private record HeldKeys(Path file, PrivateKeys keys) {}
+    private record HeldKeys(Path file, PrivateKeys keys) {
+        static HeldKeys in(Path file) {
+            return new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file)));
+        }
+    }
 
     private static Scrubber.Rate parseScrub(JsonSection in) {
         Scrubber.Rate usual = Scrubber.Rate.DEFAULT;

@@ -22,7 +22,7 @@ import org.tallystick.node.work.Worker;
 import org.tallystick.serving.NodeDurations;
 import org.tallystick.storage.device.StorageException;
 
-/** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys or addresses change. */
+/** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys or addresses change, or the number of members. */
 final class RosterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RosterStore.class);
     private static final String FILE = "roster.json";
@@ -156,7 +156,12 @@ final class RosterStore {
         int member = roster.seatHistory().amendments().getLast().change().member();
         LOG.info("The roster is in epoch {}, which changes the seat of {}.", roster.epoch(), roster.memberName(member));
         Seat seat = config.seat();
-        if (roster.seatHistory().lastChangeOfNode(seat.groupId(), seat.member())
+        if (seat.isOutgrownBy(roster)) {
+            LOG.info(
+                    "The exchange has {} members now, and this group starts again with them.",
+                    roster.members().size());
+            replaced.countDown();
+        } else if (roster.seatHistory().lastChangeOfNode(seat.groupId(), seat.member())
                 > seat.roster().epoch()) {
             LOG.info(
                     roster.keyEpoch(seat.groupId(), seat.member())

@@ -62,6 +62,14 @@ public final class JsonSection {
         return value.asText();
     }
 
+    /** False if it is left out. */
+    public boolean flag(String name) {
+        if (has(name) && !required(name).isBoolean()) {
+            throw wrong(name, "must be true or false");
+        }
+        return has(name) && required(name).asBoolean();
+    }
+
     public int integer(String name, int min, int max) {
         JsonNode value = required(name);
         if (!value.isInt() || value.asInt() < min || value.asInt() > max) {

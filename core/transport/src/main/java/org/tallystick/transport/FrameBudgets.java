@@ -3,6 +3,7 @@ package org.tallystick.transport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.ledger.roster.Group;
 
 /** Room for unfinished large frames. Each member has its own, because it can invent any number of apps to fill it. */
 final class FrameBudgets {
@@ -20,6 +21,6 @@ final class FrameBudgets {
     static int memberOf(RemoteIdentity peer) {
         return peer instanceof RemoteIdentity.App app
                 ? app.credential().app().member()
-                : ((RemoteIdentity.Node) peer).member();
+                : peer instanceof RemoteIdentity.Node node ? node.member() : Group.MAX_SIZE;
     }
 }

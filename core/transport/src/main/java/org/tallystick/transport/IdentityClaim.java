@@ -27,18 +27,17 @@ record IdentityClaim(LevelRange levels, Digest exchange, RemoteIdentity peer, in
     /** @param key a node's own, or the authority key that issued an app's credential. It may have been retired */
     record Holder(RemoteIdentity peer, VerifyingKey key) {
         boolean isCurrent(Roster roster) {
-            return peer instanceof RemoteIdentity.Node node
-                    ? roster.group(node.group())
+            if (peer instanceof RemoteIdentity.App app) {
+                return roster.seatHistory()
+                        .issuersOf(app.credential().app().member())
+                        .contains(key);
+            }
+            return !(peer instanceof RemoteIdentity.Node node)
+                    || roster.group(node.group())
                             .node(node.member())
                             .keys()
                             .signing()
-                            .equals(key)
-                    : roster.seatHistory()
-                            .issuersOf(((RemoteIdentity.App) peer)
-                                    .credential()
-                                    .app()
-                                    .member())
-                            .contains(key);
+                            .equals(key);
         }
 
         void requireCurrent(Roster roster) throws TransportException {
@@ -117,6 +116,9 @@ record IdentityClaim(LevelRange levels, Digest exchange, RemoteIdentity peer, in
             }
             return issuer;
         }
+        if (peer instanceof RemoteIdentity.FutureNode future) {
+            return future.key();
+        }
         var node = (RemoteIdentity.Node) peer;
         if (!isIn(roster, node)) {
             throw new TransportException(Reason.UNKNOWN_KEY, "the roster has no such node: " + node);
@@ -139,6 +141,9 @@ record IdentityClaim(LevelRange levels, Digest exchange, RemoteIdentity peer, in
     static String describe(RemoteIdentity peer, Roster roster) {
         if (peer instanceof RemoteIdentity.Node node) {
             return "the node of " + roster.memberName(node.member()) + " in group " + node.group();
+        }
+        if (peer instanceof RemoteIdentity.FutureNode future) {
+            return "a future member's node in group " + future.group();
         }
         AppId app = ((RemoteIdentity.App) peer).credential().app();
         return "app " + app.name() + " of " + roster.memberName(app.member());

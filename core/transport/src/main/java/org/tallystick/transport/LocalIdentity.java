@@ -32,6 +32,11 @@ public final class LocalIdentity {
         return new LocalIdentity(LevelRange.OWN, rosters, new RemoteIdentity.Node(group, member), key);
     }
 
+    public static LocalIdentity ofFutureNode(LatestRoster rosters, int group, SigningKey key) {
+        return new LocalIdentity(
+                LevelRange.OWN, rosters, new RemoteIdentity.FutureNode(group, key.verifyingKey()), key);
+    }
+
     public static LocalIdentity of(ClientProfile profile) {
         return ofApp(profile.roster(), profile.credential(), profile.keys().signing());
     }

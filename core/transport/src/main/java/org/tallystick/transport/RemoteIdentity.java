@@ -3,6 +3,8 @@ package org.tallystick.transport;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.Credential;
 
 /** Who is at the other end of a connection. It has proved that it holds the matching signing key. */
@@ -11,7 +13,7 @@ public sealed interface RemoteIdentity extends Encodable {
     record Node(int group, int member) implements RemoteIdentity {
         @Override
         public void write(ByteWriter out) {
-            out.bool(false).u16(group).u8(member);
+            out.u8(0).u16(group).u8(member);
         }
     }
 
@@ -19,11 +21,24 @@ public sealed interface RemoteIdentity extends Encodable {
     record App(Credential credential) implements RemoteIdentity {
         @Override
         public void write(ByteWriter out) {
-            out.bool(true).put(credential);
+            out.u8(1).put(credential);
+        }
+    }
+
+    /** Whoever holds this key, and would like to be a node of that group. No roster vouches for it, so an {@link Acceptor} must. */
+    record FutureNode(int group, VerifyingKey key) implements RemoteIdentity {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(2).u16(group).put(key);
         }
     }
 
     static RemoteIdentity read(ByteReader in) {
-        return in.bool() ? new App(Credential.read(in)) : new Node(in.u16(), in.u8());
+        return switch (in.u8()) {
+            case 0 -> new Node(in.u16(), in.u8());
+            case 1 -> new App(Credential.read(in));
+            case 2 -> new FutureNode(in.u16(), VerifyingKey.read(in));
+            default -> throw new MalformedException("there is no such kind of identity");
+        };
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,16 @@ final class RandomColdHistory {
         this.group = group;
         world = group.context().world();
         dice = world.dice();
-        machines = dice.someOf(group.machines(), dice.oneOf(List.of(0.6, 1.0, 1.0)));
+        machines = new ArrayList<>(dice.someOf(group.machines(), dice.oneOf(List.of(0.6, 1.0, 1.0))));
         machines.forEach(machine -> machine.storage().useColdHistory(drawSettings()));
+    }
+
+    /** For a new member's machine, before it starts. */
+    void equip(SimulatedMachine machine) {
+        if (dice.chance(0.8)) {
+            machine.storage().useColdHistory(drawSettings());
+            machines.add(machine);
+        }
     }
 
     /** A cache holds nothing or everything, because what it would evict does not follow from the seed. */
@@ -105,7 +114,7 @@ final class RandomColdHistory {
         }
         group.runFor(CHECKPOINT_MICROS);
         // A member needs a quorum of others to rejoin, and liars do not help.
-        if (group.honest().size() > group.context().founders().quorum() && dice.chance(0.7)) {
+        if (group.honest().size() > group.context().quorum() && dice.chance(0.7)) {
             machine.cutPower();
             machine.storage().wipe();
             machine.start();

@@ -390,7 +390,7 @@ final class RandomFaults {
                 .toList();
         return losesDisks
                 && others.stream().filter(SimulatedStorage::isImpaired).count()
-                        < exchange.context().founders().maxFaulty()
+                        < exchange.context().maxFaulty()
                 && others.stream().noneMatch(SimulatedStorage::mayNeedAWitness);
     }
 }

@@ -43,7 +43,7 @@ final class RandomRecoveries {
     }
 
     private List<SimulatedMachine> members() {
-        return group.machines().subList(0, group.context().founders().size());
+        return List.copyOf(group.machines().subList(0, group.context().size()));
     }
 
     private void backUpSome() {
@@ -75,21 +75,20 @@ final class RandomRecoveries {
         List<SimulatedMachine> unimpaired = dice.shuffled(group.honest()).stream()
                 .filter(machine -> !machine.storage().isImpaired())
                 .toList();
-        int spare = group.honest().size() - group.context().founders().quorum();
+        int spare = group.honest().size() - group.context().quorum();
         int room = mayLose
                 ? unimpaired.size()
-                : unimpaired.size() - group.context().founders().maxFaulty() - 1;
+                : unimpaired.size() - group.context().maxFaulty() - 1;
         // Any quorum holds one of the f + 1 honest members that are neither lost nor missing.
         room = Math.max(0, room);
         int missingCount = dice.chance(0.3) ? dice.nextInt(Math.min(spare, room) + 1) : 0;
         int lostCount = dice.chance(0.7) ? room - missingCount : dice.nextInt(room - missingCount + 1);
         if (mayLose && dice.chance(0.6)) {
-            lostCount = Math.max(
-                    0, lostCount - dice.nextInt(1, group.context().founders().maxFaulty() + 1));
+            lostCount = Math.max(0, lostCount - dice.nextInt(1, group.context().maxFaulty() + 1));
         }
         if (mayLose
                 && unimpaired.size() - missingCount - lostCount
-                        <= group.context().founders().maxFaulty()) {
+                        <= group.context().maxFaulty()) {
             members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
         }
         List<SimulatedMachine> missing = unimpaired.subList(0, missingCount);
@@ -108,10 +107,7 @@ final class RandomRecoveries {
     /** Up to f of the survivors miss the last batches before the disks are lost, so that few hold those. */
     private void leaveBehind(List<SimulatedMachine> survivors) {
         List<SimulatedMachine> behind = survivors.subList(
-                0,
-                dice.chance(0.7)
-                        ? Math.min(survivors.size(), group.context().founders().maxFaulty())
-                        : 0);
+                0, dice.chance(0.7) ? Math.min(survivors.size(), group.context().maxFaulty()) : 0);
         Runnable heal = group.network().isolate(behind);
         for (int bursts = dice.nextInt(1, 6); bursts > 0; bursts--) {
             traffic.burst();
@@ -151,9 +147,9 @@ final class RandomRecoveries {
         while (true) {
             pause();
             var attempt = new RecoveryAttempt(group, ++number);
-            List<SimulatedMachine> present = dice.shuffled(members()).stream()
-                    .filter(machine -> !missing.contains(machine))
-                    .toList();
+            int seats = members().size();
+            var present = new ArrayList<>(dice.shuffled(members()));
+            present.removeAll(missing);
             boolean endsEarly = dice.chance(0.1);
             for (SimulatedMachine machine :
                     present.subList(0, endsEarly ? dice.nextInt(present.size()) : present.size())) {
@@ -162,6 +158,11 @@ final class RandomRecoveries {
             }
             if (endsEarly) {
                 continue;
+            }
+            // A seat that was proposed before the loss may have been added since.
+            for (; seats < members().size(); seats++) {
+                present.add(group.member(seats));
+                report(attempt, group.member(seats));
             }
             if (!attempt.plan(mayLose) || (attempt.losesDecisions() && !outlivesLostDecisions)) {
                 return false;

@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,8 +85,12 @@ public final class RandomRosterChanges {
                 && groups().allMatch(group -> group.honest().stream()
                                 .filter(this::isDone)
                                 .count()
-                        >= exchange.context().founders().quorum()
+                        >= exchange.context().quorum()
                                 - exchange.context().checker().honestMembers().liarCount());
+    }
+
+    boolean isUnderWay() {
+        return underWay > 0;
     }
 
     public boolean isDoneEverywhere() {
@@ -106,8 +111,7 @@ public final class RandomRosterChanges {
 
     /** Any seat, and at times two that race for the epoch. Honest seats with old keys go first, as thieves need many. */
     void changeAny(Consumer<SeatChange> whenEnacted) {
-        List<Integer> seats =
-                new ArrayList<>(dice.shuffled(exchange.context().founders().members()));
+        List<Integer> seats = new ArrayList<>(dice.shuffled(exchange.context().members()));
         if (dice.chance(0.7)) {
             seats.sort(Comparator.comparing(seat -> keyring.latest().keyEpoch(0, seat) > 0
                     || !exchange.member(seat).isHonest()));
@@ -121,6 +125,50 @@ public final class RandomRosterChanges {
                     hasNewAuthority && honestMachines().allMatch(SimulatedMachine::hasASignatureToSpare),
                     whenEnacted);
         }
+    }
+
+    /** False while {@code tally} would refuse it: a group is yet to be added, or the last recovery would be left without a proof. */
+    boolean mayAddASeat() {
+        return isComplete()
+                && exchange.context().size() < SimulatedMembers.MOST
+                && exchange.context().checker().groupsInLog()
+                        == exchange.groups().size()
+                && groups().allMatch(group ->
+                        group.honest().stream().anyMatch(SimulatedMachine::hasSignaturesForAnotherSeat))
+                && honestMachines()
+                        .filter(SimulatedMachine::isRunning)
+                        .allMatch(SimulatedMachine::hasSignaturesForAnotherSeat);
+    }
+
+    /** The newcomer starts from an empty disk. */
+    public void addASeat() {
+        enact(nextSeat(), _ -> {});
+    }
+
+    /** The seat is enacted once its candidates have caught up, or the members have lost patience. */
+    void addASeatForACandidate(long patienceMicros) {
+        SeatChange change = nextSeat();
+        BooleanSupplier isCaughtUp = exchange.startCandidates(change);
+        underWay++;
+        exchange.enact(
+                0,
+                List.of(new ChangeSeat(change)),
+                () -> enactWhen(isCaughtUp, world.nowMicros() + patienceMicros, change));
+    }
+
+    private void enactWhen(BooleanSupplier isCaughtUp, long latestMicros, SeatChange change) {
+        if (isCaughtUp.getAsBoolean()) {
+            world.record(Milestone.CANDIDATE_CAUGHT_UP, change.holder().name());
+        } else if (world.nowMicros() < latestMicros) {
+            world.after(World.SECOND / 4, () -> enactWhen(isCaughtUp, latestMicros, change));
+            return;
+        }
+        underWay--;
+        enact(change, _ -> {});
+    }
+
+    private SeatChange nextSeat() {
+        return exchange.context().founders().newSeat(keyring.latest(), () -> keyring.newNodeKeys(dice));
     }
 
     /** New keys for all the seat's nodes. The apps keep their credentials. */
@@ -143,8 +191,8 @@ public final class RandomRosterChanges {
     public void enact(SeatChange change, Consumer<SeatChange> whenEnacted) {
         SimulatedMembers founders = exchange.context().founders();
         var motion = new Motion(0, dice.nextLong(), Long.MAX_VALUE >> 2, "", List.of(new ChangeSeat(change)));
-        List<MotionVote> approvals = dice.shuffled(founders.members()).stream()
-                .limit(founders.quorum())
+        List<MotionVote> approvals = dice.shuffled(exchange.context().members()).stream()
+                .limit(exchange.context().quorum())
                 .map(member -> MotionVote.sign(
                         founders.roster().exchange(), keyring.authority(member), motion.digest(), member, true))
                 .toList();

@@ -221,6 +221,12 @@ final class RandomTraffic {
         dice.someOf(publishers, 0.5).forEach(PublisherApp::restart);
     }
 
+    /** A new member's apps publish, and read all that came before it. */
+    void welcome(int member) {
+        publishers.add(exchange.publisherAt(member, dice.nextBoolean()));
+        dice.someOf(topics, 0.5).forEach(topic -> exchange.subscriberAt(member, topic));
+    }
+
     List<Topic> topics() {
         return topics;
     }

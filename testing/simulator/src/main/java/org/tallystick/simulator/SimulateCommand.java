@@ -50,6 +50,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--rosters", description = "Change keys and machines during the faults, and leak the retired keys.")
     private boolean changesRoster;
 
+    // Turn it on after a change to quorums, views or certificates. See journal/growing-the-exchange.md.
+    @Option(names = "--resizes", description = "Admit more members during the faults.")
+    private boolean resizes;
+
     // Turn it on after a change to how a node rejoins. It was added since plain seeds had missed CON-1. How much more
     // it finds was not measured. See journal/bugs/bug-con-1.md.
     @Option(names = "--amnesia", description = "Lose disks in every storm, also while few know of a new topic.")
@@ -174,6 +178,7 @@ public final class SimulateCommand implements Callable<Integer> {
         return switch (variant) {
             case POLITICS -> hasPolitics;
             case ROSTERS -> changesRoster;
+            case RESIZES -> resizes;
             case AMNESIA -> losesManyDisks;
             case CLOCKS_APART -> leavesClocksApart;
             case EXPIRING_IDS -> hasExpiringIds;

@@ -8,9 +8,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Lie;
@@ -25,6 +27,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.ExpiringIdApp;
 import org.tallystick.simulator.app.GovernanceApp;
@@ -36,10 +39,12 @@ import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.lie.Conspiracy;
 import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.machine.SimulatedCandidate;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedNetwork;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
@@ -60,6 +65,8 @@ public final class SimulatedExchange {
     /** Those that carry votes on new topics, which a recovery may lose. */
     private final List<AppProcess> topicCouriers = new ArrayList<>();
 
+    private IntConsumer onNewSeat = _ -> {};
+    private @Nullable SimulatedCandidate candidate;
     private int names;
     private boolean awaitsPlacements;
     private boolean expectsGrowth;
@@ -84,6 +91,31 @@ public final class SimulatedExchange {
         while (groups.size() < groupCount) {
             groups.add(new SimulatedExchange(context.group(groups.size()), groups, apps));
         }
+        context.keyring().setOnNewSeat(this::seat);
+    }
+
+    /** The newcomer's machines are not started yet. */
+    private void seat(int member) {
+        context.checker().honestMembers().addSeat();
+        for (SimulatedExchange group : groups) {
+            var machine = new SimulatedMachine(group.context, member);
+            if (group.candidate != null) {
+                group.candidate.handDiskTo(machine);
+                group.candidate = null;
+            }
+        }
+        world.record(Milestone.SEAT_ADDED, member(member));
+        onNewSeat.accept(member);
+    }
+
+    /** Starts the future member's nodes. Returns what tells whether they have all caught up. */
+    public BooleanSupplier startCandidates(SeatChange change) {
+        groups.forEach(group -> group.candidate = new SimulatedCandidate(group.context, change));
+        return () -> groups.stream().allMatch(group -> group.candidate != null && group.candidate.isCaughtUp());
+    }
+
+    void setOnNewSeat(IntConsumer onNewSeat) {
+        this.onNewSeat = onNewSeat;
     }
 
     private SimulatedExchange(GroupContext context, List<SimulatedExchange> groups, List<SimulatedApp> apps) {
@@ -166,7 +198,7 @@ public final class SimulatedExchange {
     public void createTopic(CreateTopic command, int home, Consumer<Topic> whenCreated) {
         Retention asked = command.retention();
         if (!TopicCreationRules.needsLeastAge(
-                command, context.founders().roster().memberName(home))) {
+                command, context.keyring().latest().memberName(home))) {
             createAsAsked(command, home, whenCreated);
             return;
         }
@@ -292,7 +324,7 @@ public final class SimulatedExchange {
     }
 
     SimulatedMembers.App newApp(int home, String kind) {
-        return context.founders().app(home, kind + "-" + group(0).names++);
+        return context.app(home, kind + "-" + group(0).names++);
     }
 
     private <A extends SimulatedApp> A enrolled(A app) {
@@ -413,6 +445,6 @@ public final class SimulatedExchange {
                 .mapToLong(machine -> machine.views().getOrDefault(partition, 0L))
                 .max()
                 .orElseThrow();
-        return LeaderSchedule.leader(partition, view, context.founders().size());
+        return LeaderSchedule.leader(partition, view, context.size());
     }
 }

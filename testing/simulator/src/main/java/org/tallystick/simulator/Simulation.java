@@ -67,6 +67,8 @@ public final class Simulation {
     private final RandomTraffic traffic;
     private final boolean isStormLong;
     private final Set<Variant> variants;
+    private final List<Lie> lies = new ArrayList<>();
+    private double eagerness;
 
     /** A liar's node may stay halted after a recovery. So with too few honest voters no leader can lead, and each is accused. */
     private final List<StandingAudit> awaitingVoters = new ArrayList<>();
@@ -88,7 +90,8 @@ public final class Simulation {
         isStormLong = dice.chance(LONG_STORMS);
         exchange = new SimulatedExchange(
                 world,
-                dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)),
+                dice.oneOf(
+                        has(Variant.RESIZES) ? List.of(4, 4, 4, 4, 5, 6, 6, 7, 9) : List.of(4, 4, 4, 7, 7, 7, 7, 10)),
                 groupCount,
                 groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
@@ -101,8 +104,10 @@ public final class Simulation {
         traffic = new RandomTraffic(exchange);
         governance = hasPolitics ? new RandomGovernance(exchange) : null;
         secrets = has(Variant.SECRETS) ? new RandomSecrets(exchange) : null;
-        rosterChanges =
-                has(Variant.ROSTERS) ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null) : null;
+        rosterChanges = has(Variant.ROSTERS) || has(Variant.RESIZES)
+                ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null)
+                : null;
+        exchange.setOnNewSeat(this::welcome);
     }
 
     private boolean has(Variant variant) {
@@ -175,10 +180,13 @@ public final class Simulation {
         withSecrets(RandomSecrets::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
-            if (rosterChanges != null && dice.nextBoolean()) {
+            if (rosterChanges != null && has(Variant.RESIZES) && dice.chance(0.3)) {
+                growFirst(rosterChanges);
+            }
+            if (rosterChanges != null && has(Variant.ROSTERS) && dice.nextBoolean()) {
                 retireManyKeys(rosterChanges);
             }
-            if (rosterChanges != null && dice.chance(0.3)) {
+            if (rosterChanges != null && has(Variant.ROSTERS) && dice.chance(0.3)) {
                 letOtherSeatsLieFirst(rosterChanges);
             }
         }
@@ -195,7 +203,8 @@ public final class Simulation {
         }
         awaitingVoters.forEach(StandingAudit::begin);
         withSecrets(RandomSecrets::listEnoughReaders);
-        if (dice.nextBoolean()) {
+        // A seat that is yet to be added may raise the quorum.
+        if (dice.nextBoolean() && !(has(Variant.RESIZES) && rosterChanges != null && rosterChanges.isUnderWay())) {
             groups.forEach(this::leaveABareQuorum);
         }
         allowForExpiry();
@@ -254,7 +263,7 @@ public final class Simulation {
     private void layLinks(SimulatedExchange group) {
         long farthestMicros = dice.oneOf(List.of(10L, 60L, 200L)) * World.MILLISECOND;
         long narrowestBytesPerSecond = traffic.hasLargeMessages() ? 5_000_000 : dice.oneOf(List.of(125_000, 1_250_000));
-        List<Long> distances = founders.members().stream()
+        List<Long> distances = exchange.context().members().stream()
                 .map(_ -> dice.anyScale(farthestMicros / 100, farthestMicros))
                 .toList();
         for (SimulatedMachine from : group.machines()) {
@@ -306,6 +315,59 @@ public final class Simulation {
         }
     }
 
+    /** So far that the liars may come to have a whole quorum of the founders. */
+    private void growFirst(RandomRosterChanges members) {
+        for (int left = dice.nextInt(1, 7); left > 0 && members.mayAddASeat(); left--) {
+            traffic.burst();
+            addASeat(members);
+            exchange.runUntil(members::isDoneEverywhere);
+            recruitALaterLiar(members);
+        }
+    }
+
+    /** A recovery may lose the proposal, which the simulator cannot take back. */
+    private void addASeat(RandomRosterChanges members) {
+        if (!has(Variant.LOSSES) && dice.nextBoolean()) {
+            members.addASeatForACandidate(dice.anyScale(World.SECOND, 30 * World.SECOND));
+        } else {
+            members.addASeat();
+        }
+    }
+
+    /** The newcomer starts its nodes at once, or after a while, or in the storm only when that is over. */
+    private void welcome(int member) {
+        world.allowEventsFor(member + 1, groups.size());
+        for (SimulatedExchange group : groups) {
+            world.after(dice.anyScale(World.MILLISECOND, 4 * World.SECOND), group.member(member)::start);
+            if (!cold.isEmpty()) {
+                cold.get(group.context().founders().group()).equip(group.member(member));
+            }
+        }
+        if (hasRoomForALiar() && dice.chance(0.3)) {
+            recruit(member);
+        }
+        world.after(0, () -> traffic.welcome(member));
+    }
+
+    private boolean hasRoomForALiar() {
+        return exchange.context().checker().honestMembers().liarCount()
+                < exchange.context().maxFaulty();
+    }
+
+    /** The larger f holds for the old seats only once every node has the change's checkpoints. */
+    private void recruitALaterLiar(RandomRosterChanges members) {
+        if (exchange.context().size() > founders.size()
+                && hasRoomForALiar()
+                && members.isDoneEverywhere()
+                && honestMachines().noneMatch(machine -> machine.storage().isImpaired())) {
+            List<Integer> honest =
+                    List.copyOf(exchange.context().checker().honestMembers().honest());
+            int member = dice.nextBoolean() ? honest.getFirst() : dice.oneOf(honest);
+            world.record(Milestone.LATER_LIAR, exchange.member(member));
+            recruit(member);
+        }
+    }
+
     /** At most f seats are faulty at a time, but over the run any number may be. */
     private void letOtherSeatsLieFirst(RandomRosterChanges members) {
         for (int left = dice.nextInt(1, founders.maxFaulty() + 2); left > 0; left--) {
@@ -318,7 +380,14 @@ public final class Simulation {
         groups.forEach(
                 group -> new KeyThieves(group.context(), group.conspiracy()).lieInWait(storms.getFirst()::isRaging));
         world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
-            if (members.isComplete()) {
+            if (has(Variant.RESIZES) && (!has(Variant.ROSTERS) || dice.nextBoolean())) {
+                if (storms.stream().allMatch(RandomFaults::mayLoseDisks) && members.mayAddASeat()) {
+                    recruitALaterLiar(members);
+                    traffic.burst();
+                    addASeat(members);
+                    hideTheNextSeat(storms.getFirst());
+                }
+            } else if (members.isComplete()) {
                 traffic.burst();
                 members.changeAny(change -> change.nodes().stream()
                         .filter(_ -> dice.chance(0.3))
@@ -326,6 +395,21 @@ public final class Simulation {
                                 .replace(exchange.group(node.group()).member(change.member()))));
             }
         });
+    }
+
+    /** They hide only the one, since they could otherwise be a quorum with a node that starts from an old roster. */
+    private void hideTheNextSeat(RandomFaults storm) {
+        int size = exchange.context().size();
+        long untilMicros = world.nowMicros() + dice.anyScale(World.SECOND, 10 * World.SECOND);
+        int epoch = exchange.context().keyring().latest().epoch();
+        if (dice.nextBoolean()) {
+            groups.stream()
+                    .flatMap(group -> group.machines().stream())
+                    .filter(machine -> !machine.isHonest() && machine.epochKnown() == epoch)
+                    .forEach(liar -> liar.hideNewSeatsWhile(() -> storm.isRaging()
+                            && world.nowMicros() < untilMicros
+                            && exchange.context().size() <= size + 1));
+        }
     }
 
     private Stream<SimulatedMachine> honestMachines() {
@@ -338,12 +422,13 @@ public final class Simulation {
                 .filter(lie -> lie != Lie.FORBIDDEN_SLICE
                         && lie != Lie.FLOOD
                         && lie != Lie.GROWTH_HIDDEN
+                        && lie != Lie.NEW_SEAT_HIDDEN
                         && !RetiredKeyLies.LIES.contains(lie)
                         && !RecoveryLies.LIES.contains(lie)
                         && lie != Lie.SURVEY_BY_A_STOLEN_KEY
                         && !WITHHOLDING.contains(lie))
                 .toList();
-        var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
+        lies.addAll(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
         if (has(Variant.GROWTH)) {
             lies.add(Lie.GROWTH_HIDDEN);
@@ -352,7 +437,7 @@ public final class Simulation {
         lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
         lies.addAll(dice.someOf(List.of(Lie.FLOOD), FLOODS));
         lies.addAll(dice.someOf(WITHHOLDING, 0.05));
-        double eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
+        eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
         double twinChance = dice.chance(0.25) ? 0.8 : 0;
         // The first topic's first partition is the busiest, and member 1 leads it.
         var order = new LinkedHashSet<>(dice.someOf(List.of(1), 0.5));
@@ -367,11 +452,15 @@ public final class Simulation {
             if (dice.chance(twinChance)) {
                 groups.forEach(group -> group.addTwinOf(member));
             } else {
-                groups.forEach(group -> group.conspiracy().recruit(group.member(member), lies, eagerness));
-                world.trace(exchange.member(member), () -> "will tell " + lies + " with eagerness " + eagerness);
+                recruit(member);
             }
         }
         setLying(false);
+    }
+
+    private void recruit(int member) {
+        groups.forEach(group -> group.conspiracy().recruit(group.member(member), lies, eagerness));
+        world.trace(exchange.member(member), () -> "will tell " + lies + " with eagerness " + eagerness);
     }
 
     private void setLying(boolean isLying) {
@@ -491,8 +580,8 @@ public final class Simulation {
     private void pickSides() {
         List<Integer> honest =
                 dice.shuffled(exchange.context().checker().honestMembers().honest());
-        List<Integer> victims =
-                honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
+        List<Integer> victims = honest.subList(
+                0, dice.nextBoolean() ? exchange.context().maxFaulty() : dice.nextInt(1, honest.size() + 1));
         groups.forEach(group -> group.conspiracy().targets(victims));
         world.trace("liars", () -> "target " + victims);
     }
@@ -510,7 +599,8 @@ public final class Simulation {
 
     private boolean hasTwin(SimulatedMachine machine) {
         List<SimulatedMachine> all = exchange.machines();
-        return all.subList(founders.size(), all.size()).stream().anyMatch(twin -> twin.member() == machine.member());
+        return all.subList(exchange.context().size(), all.size()).stream()
+                .anyMatch(twin -> twin.member() == machine.member());
     }
 
     private boolean isOnSecondSide(SimulatedMachine machine) {
@@ -534,7 +624,7 @@ public final class Simulation {
                 .allMatch(group -> group.honest().stream()
                                 .filter(machine -> !machine.storage().hasLostVotes())
                                 .count()
-                        >= founders.quorum());
+                        >= exchange.context().quorum());
         if (hasQuorum.getAsBoolean()) {
             return true;
         }
@@ -550,10 +640,10 @@ public final class Simulation {
     }
 
     private boolean hasAQuorumThatVotes(SimulatedExchange group) {
-        return IntStream.range(0, founders.size())
+        return IntStream.range(0, exchange.context().size())
                         .filter(member -> group.member(member).isVoting())
                         .count()
-                >= founders.quorum();
+                >= exchange.context().quorum();
     }
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */
@@ -562,7 +652,7 @@ public final class Simulation {
                 .filter(machine -> !machine.storage().isImpaired())
                 .toList();
         if (group.honest().stream().noneMatch(machine -> machine.storage().mayNeedAWitness())) {
-            sound.stream().skip(founders.quorum()).forEach(SimulatedMachine::cutPower);
+            sound.stream().skip(exchange.context().quorum()).forEach(SimulatedMachine::cutPower);
         }
     }
 

@@ -164,8 +164,7 @@ final class StandingAudit {
     /** True if a quorum of honest nodes is up, and for some time no node has started or stopped. */
     private boolean isSettled() {
         noteStartsAndStops();
-        return running.size() >= group.context().founders().quorum()
-                && world.nowMicros() - changedAtMicros > SETTLING_MICROS;
+        return running.size() >= group.context().quorum() && world.nowMicros() - changedAtMicros > SETTLING_MICROS;
     }
 
     private void noteStartsAndStops() {

@@ -27,5 +27,8 @@ public enum Variant {
     GROWTH,
 
     /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
-    COLD
+    COLD,
+
+    /** With {@link RandomRosterChanges}, members join. Liars hide that, and more of them lie once the exchange can bear it. */
+    RESIZES
 }

@@ -14,24 +14,24 @@ import org.tallystick.ledger.proof.CertifiedRange;
  * The certified ranges with which other nodes have offered to continue this node's governance log, one for each node. A certificate is
  * not enough to take one. A liar can keep that of a batch which a recovery of group 0 loses, and a decision cannot be taken back (P8).
  */
-final class GovernanceOffers {
+public final class GovernanceOffers {
     /** A member's node in a group above, or in this one. */
-    record Source(int member, boolean isParent) {}
+    public record Source(int member, boolean isParent) {}
 
     private final Map<Source, CertifiedRange> offers =
             new TreeMap<>(Comparator.comparingInt(Source::member).thenComparing(Source::isParent));
 
-    void add(Source source, CertifiedRange verified, ChainHead head) {
+    public void add(Source source, CertifiedRange verified, ChainHead head) {
         if (continues(verified, head)) {
             offers.put(source, verified);
         }
     }
 
-    void keepThoseThatContinue(ChainHead head) {
+    public void keepThoseThatContinue(ChainHead head) {
         offers.values().removeIf(range -> !continues(range, head));
     }
 
-    void forget(int member) {
+    public void forget(int member) {
         offers.keySet().removeIf(source -> source.member() == member);
     }
 
@@ -44,7 +44,7 @@ final class GovernanceOffers {
     }
 
     /** The longest whose last batch more than so many members hold. Of honest members' offers, the shortest ends within all the others. */
-    Optional<CertifiedRange> heldByMoreThan(int members) {
+    public Optional<CertifiedRange> heldByMoreThan(int members) {
         return offers.values().stream()
                 .filter(range -> holdersOf(range.last()) > members)
                 .max(Comparator.comparingLong(range -> range.last().height()));

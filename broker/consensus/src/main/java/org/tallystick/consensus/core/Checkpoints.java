@@ -209,8 +209,12 @@ public final class Checkpoints {
 
     /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
     boolean hasRekeyCheckpoint(Partition partition) {
-        long rekeyHeight = epochs.rekeyHeight();
-        return rekeyHeight <= partition.createdAt || epochs.lastRekeying() <= partition.chain.checkpointedIn();
+        return epochs.rekeyHeight() <= partition.createdAt || epochs.lastRekeying() <= partition.chain.checkpointedIn();
+    }
+
+    /** The same for the last change that retired a key. */
+    boolean isRidOfRetiredKeys(Partition partition) {
+        return epochs.lastRetirement() <= Math.max(epochs.at(partition.createdAt), partition.chain.checkpointedIn());
     }
 
     /** What its next checkpoint states. Only the governance log has any, and a recovery's checkpoint may be about to change them. */

@@ -13,6 +13,7 @@ public interface CoreListener {
         QUORUM_ASKED,
         /** A new view message or a lock has shown that a quorum is there. */
         PROOF,
+        /** It is the first of a recovery, or of a generation. */
         RECOVERY
     }
 

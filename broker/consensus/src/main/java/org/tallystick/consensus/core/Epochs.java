@@ -4,11 +4,14 @@ import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.EpochProof;
@@ -24,6 +27,9 @@ public final class Epochs {
     private int lastRekeying;
 
     private long rekeyHeight;
+
+    /** The last epoch that retired one of this group's keys. A new seat brings a key, and retires none. */
+    private int lastRetirement;
 
     Epochs(Seat seat, Effects effects) {
         this.seat = seat;
@@ -48,6 +54,10 @@ public final class Epochs {
 
     int lastRekeying() {
         return lastRekeying;
+    }
+
+    int lastRetirement() {
+        return lastRetirement;
     }
 
     /** A partition's rekey checkpoint is its first of the epoch that began at this height. Nothing of an earlier epoch can follow. */
@@ -75,7 +85,26 @@ public final class Epochs {
         return through >= lastRekeying || (through >= leastEpoch && isUpToDate.getAsBoolean());
     }
 
+    /**
+     * The gate. Only the quorums of neighbouring generations are sure to share an honest member. So a replica speaks only where the
+     * last generation has certified something, which extends all that earlier ones have committed, or where those had no say (P1, P2).
+     */
+    boolean isGateOpen(Partition partition, RecoveryBases recovery) {
+        Generation ofHead = roster.seatHistory().generationIn(partition.chain.certifiedEpoch());
+        return Math.max(ofHead.number(), firstGenerationOf(partition, recovery)) + 1
+                >= seat.generation().number();
+    }
+
+    /** No earlier generation has voted in the partition since that recovery. */
+    int firstGenerationOf(Partition partition, RecoveryBases recovery) {
+        return Math.max(
+                roster.seatHistory().generationIn(at(partition.createdAt)).number(),
+                roster.generationOfKeys(seat.groupId(), recovery.keyEpoch()).number());
+    }
+
+    /** @throws ResizedException if that roster has another number of members */
     void learn(Roster other) {
+        requireOwnGeneration(other);
         if (other.epoch() > roster.epoch()) {
             roster = other;
             findKeys();
@@ -90,17 +119,30 @@ public final class Epochs {
         if (!Enactment.isBarrier(last) || last.header().epoch() != roster.epoch()) {
             return;
         }
+        Roster next;
         try {
-            learn(new EpochProof(roster.epoch() + 1, last, certificate.get().bare()).extend(roster));
+            next = new EpochProof(roster.epoch() + 1, last, certificate.get().bare()).extend(roster);
         } catch (InvalidProofException withoutEffect) {
             return;
         }
-        effects.rosterChanged(roster);
+        effects.rosterChanged(next);
+        learn(next);
+    }
+
+    private void requireOwnGeneration(Roster other) {
+        if (seat.isOutgrownBy(other)) {
+            throw new ResizedException();
+        }
     }
 
     private void findKeys() {
         Arrays.setAll(keyEpochs, member -> roster.keyEpoch(seat.groupId(), member));
         lastRekeying = Arrays.stream(keyEpochs).max().orElseThrow();
         rekeyHeight = roster.seatHistory().startOf(lastRekeying);
+        lastRetirement = IntStream.range(0, seat.size())
+                .filter(member -> roster.keyPeriods(seat.groupId(), member).size() > 1)
+                .map(member -> keyEpochs[member])
+                .max()
+                .orElse(0);
     }
 }

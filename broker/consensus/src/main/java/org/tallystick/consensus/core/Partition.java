@@ -33,6 +33,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
 
@@ -62,14 +63,14 @@ import org.tallystick.ledger.roster.Seat;
  * abstainUpTo                                     raises the last prepared leaf to a certificate's anchor, without a vote
  * releaseUnproven  may go to STARTED or ENTERED   lets go of batches that are neither locked nor committed
  * forget, rejoin   forget stops proposing         begin and end the silence of amnesia; rejoin counts all up to that limit as asked for
- * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base; drops a lock that it gave up
- * speakIfCovered                                  ends that silence
+ * followRecovery   may go to RESUMED or STARTED   enters the first view of a recovery or a generation; drops a lock that was given up
+ * speakIfCovered                                  ends the silence until it holds that recovery's base, and until the gate is open
  * </pre>
  */
 public final class Partition {
     /** How far the present view has come at this replica. */
     private enum Stage {
-        /** The view came from the disk or from a recovery, so its leader may have proposed there and forgotten. */
+        /** The view came from the disk, a recovery or a new generation, so its leader may have proposed there and forgotten. */
         RESUMED,
         /** The view was entered since this start, and its base is not known yet. */
         ENTERED,
@@ -128,6 +129,8 @@ public final class Partition {
     private boolean hasForgotten;
     /** True until it {@link #holdsRecoveryBase}. */
     private boolean lacksRecoveryBase;
+    /** True until {@link Epochs#isGateOpen}. */
+    private boolean isBehindTheGate;
 
     /** As it came from the disk, or was last {@link #packLock packed}. */
     private Lock packedLock;
@@ -456,8 +459,8 @@ public final class Partition {
     }
 
     /**
-     * Moves to the first view of the last recovery, unless it is beyond that. Like view 0, that view has begun if the partition
-     * is empty. Otherwise it is like a view whose leader has restarted: the first work brings an ordinary view change.
+     * Moves to the first view of the last recovery and the present generation, unless it is beyond that. Like view 0, that view has begun
+     * if nobody can have voted before it. Otherwise it is like a view whose leader has restarted: the first work brings an ordinary view change.
      */
     void followRecovery() {
         RecoveryBases recovery = recovery();
@@ -468,20 +471,24 @@ public final class Partition {
             lockHeight = 0;
         }
         lacksRecoveryBase = !holdsRecoveryBase();
-        if (recovery.number() == 0) {
+        isBehindTheGate = !shared.epochs.isGateOpen(this, recovery);
+        Generation generation = shared.seat.generation();
+        long firstView = generation.firstView(recovery.number());
+        if (firstView == 0) {
             return;
         }
-        long firstView = LeaderSchedule.firstViewOf(recovery.number(), shared.seat.size());
         if (view < firstView) {
             enter(firstView, CoreListener.Cause.RECOVERY);
         }
-        if (committedHeight > certifiedHeight() && committedView < firstView) {
+        if (committedHeight > certifiedHeight() && LeaderSchedule.recoveryOf(committedView) < recovery.number()) {
             // The recovery may have given that batch up, and the replica must then be free to attest another.
             var head = new Leaf(id, 0, certifiedHeight(), chain.certified().hash());
             setCommitted(head);
             record(new JournalRecord.Committed(head));
         }
-        if (view == firstView && !isStarted() && recovery.of(id).height() == 0 && lockHeight == 0) {
+        boolean isUntouched =
+                recovery.of(id).height() == 0 && shared.epochs.firstGenerationOf(this, recovery) == generation.number();
+        if (view == firstView && !isStarted() && isUntouched && lockHeight == 0) {
             startFrom(lock().leaf());
         }
     }
@@ -489,6 +496,10 @@ public final class Partition {
     void speakIfCovered() {
         if (lacksRecoveryBase && holdsRecoveryBase()) {
             lacksRecoveryBase = false;
+            hasStuckSlots = true;
+        }
+        if (isBehindTheGate && shared.epochs.isGateOpen(this, recovery())) {
+            isBehindTheGate = false;
             hasStuckSlots = true;
         }
     }
@@ -626,7 +637,7 @@ public final class Partition {
      * for the attestations from before it.
      */
     public long heightOwed() {
-        if (!shared.eligibility.isDiskVouchedFor() || hasForgotten || lacksRecoveryBase) {
+        if (!remembersAllThatBindsIt()) {
             return Long.MAX_VALUE;
         }
         return Math.max(
@@ -676,15 +687,16 @@ public final class Partition {
 
     /** A replica signs nothing about a partition unless it remembers all that it has signed there before (P7). */
     public boolean maySpeak() {
-        return shared.eligibility.isDiskVouchedFor() && !hasForgotten && !lacksRecoveryBase && isKnownToAQuorum();
+        return remembersAllThatBindsIt() && isKnownToAQuorum();
+    }
+
+    private boolean remembersAllThatBindsIt() {
+        return shared.eligibility.isDiskVouchedFor() && !hasForgotten && !lacksRecoveryBase && !isBehindTheGate;
     }
 
     /** True if it was placed above that governance height, and nothing but {@link #isKnownToAQuorum} can keep it silent. */
     public boolean isNewSince(long governanceHeight) {
-        return placedAt > governanceHeight
-                && shared.eligibility.isDiskVouchedFor()
-                && !hasForgotten
-                && !lacksRecoveryBase;
+        return placedAt > governanceHeight && remembersAllThatBindsIt();
     }
 
     /** Until then too few replicas have the partition to vote in it. */
@@ -850,6 +862,7 @@ public final class Partition {
                 || !isStarted()
                 || hasForgotten
                 || lacksRecoveryBase
+                || isBehindTheGate
                 || id == Catalog.GOVERNANCE_PARTITION) {
             markChanged();
         }

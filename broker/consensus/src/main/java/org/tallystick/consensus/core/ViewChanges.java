@@ -94,7 +94,7 @@ final class ViewChanges {
      * a late view for an early certificate. Such a lock lies before the rekey checkpoint, or else below the head (P1).
      */
     private boolean isLockHeightSound(Partition partition) {
-        return partition.maySpeak() && checkpoints.hasRekeyCheckpoint(partition) && !partition.isLockedBelowItsHead();
+        return partition.maySpeak() && checkpoints.isRidOfRetiredKeys(partition) && !partition.isLockedBelowItsHead();
     }
 
     boolean needsNoNewView(Partition partition) {

@@ -14,7 +14,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /**
  * Adds an {@link Anchor} to each stored certificate that may have too few keys left in use to stand alone. It does nothing
- * until more than f nodes of the group have had new keys. It may wait for the disk.
+ * until more than f nodes of the group have had new keys, or there are more members. It may wait for the disk.
  */
 public final class Anchors {
     private final History history;
@@ -42,7 +42,7 @@ public final class Anchors {
     /** @param prefix that with which the range was read */
     public EncodedRange addTo(EncodedRange range, Encodable prefix) {
         Roster roster = rosters.get();
-        if (roster.epoch() <= roster.group(0).maxFaulty()) {
+        if (allStandAloneSince(0, roster)) {
             return range;
         }
         byte[] bytes = range.bytes();
@@ -70,7 +70,7 @@ public final class Anchors {
     private @Nullable Anchor anchorFor(BatchHeader header, QuorumProof certificate) {
         Roster roster = rosters.get();
         int maxFaulty = roster.group(0).maxFaulty();
-        if (roster.epoch() - header.epoch() <= maxFaulty || surelyInUse(roster, header, certificate) > maxFaulty) {
+        if (allStandAloneSince(header.epoch(), roster) || surelyInUse(roster, header, certificate) > maxFaulty) {
             return null;
         }
         long height = certificate.leaf().height();
@@ -85,6 +85,12 @@ public final class Anchors {
                                 .equals(latest.checkpoint().here().historyRoot()))
                         .map(path -> new Anchor(path, latest)))
                 .orElse(null);
+    }
+
+    /** A certificate has the quorum of its batch's epoch or a later one, and each epoch since has retired at most one of its keys. */
+    private static boolean allStandAloneSince(int epoch, Roster roster) {
+        int quorum = roster.seatHistory().generationIn(epoch).quorum();
+        return quorum - (roster.epoch() - epoch) > roster.generation().maxFaulty();
     }
 
     /**

@@ -15,6 +15,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * The apps whose credentials this node has checked, with their keys. A new one costs a signature check and a key
@@ -55,6 +56,7 @@ final class KnownApps {
         }
     }
 
+    private final Seat seat;
     private final Supplier<Roster> rosters;
     private final AgreementSecret secret;
     private final LongAdder checks = new LongAdder();
@@ -67,7 +69,8 @@ final class KnownApps {
             .executor(Runnable::run)
             .build();
 
-    KnownApps(Supplier<Roster> rosters, AgreementSecret secret) {
+    KnownApps(Seat seat, Supplier<Roster> rosters, AgreementSecret secret) {
+        this.seat = seat;
         this.rosters = rosters;
         this.secret = secret;
     }
@@ -132,7 +135,8 @@ final class KnownApps {
         checks.increment();
         Roster roster = rosters.get();
         VerifyingKey authority = credential.issuerIn(roster);
-        if (authority == null) {
+        // A new seat's apps wait until the node has started again with room for them.
+        if (authority == null || credential.app().member() >= seat.size()) {
             return null;
         }
         var id = credential.app();

@@ -14,7 +14,7 @@ public record Height(int partition, long height) implements Encodable {
         requireU64(height);
     }
 
-    static Height read(ByteReader in) {
+    public static Height read(ByteReader in) {
         return new Height(in.u32(), in.u64());
     }
 

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Seat;
 
 /**
@@ -74,7 +76,7 @@ public final class Reattestation {
      */
     public void addRequest(AttestRequest request) {
         Leaf leaf = request.leaf();
-        if (!ownVotes.containsKey(leaf) && isProven(request)) {
+        if (!ownVotes.containsKey(leaf) && isProven(request) && votersOn(leaf).hasSeat(seat.member())) {
             QuorumProof vote = proofOf(leaf, List.of(signer.attestAgain(new Bundle(List.of(leaf)).id())));
             ownVotes.put(leaf, vote);
             addVote(vote);
@@ -125,12 +127,16 @@ public final class Reattestation {
         addRequest(request);
         Leaf leaf = request.leaf();
         Collection<SignedVote> given = votes.getOrDefault(leaf, Map.of()).values();
-        if (given.size() >= seat.quorum()) {
+        if (given.size() >= votersOn(leaf).quorum()) {
             return Optional.of(proofOf(leaf, given.stream().limit(seat.quorum()).toList()));
-        } else if (ownVotes.containsKey(leaf)) {
+        } else if (isProven(request)) {
             ownRequests.add(request);
         }
         return Optional.empty();
+    }
+
+    private Generation votersOn(Leaf leaf) {
+        return Objects.requireNonNullElse(seat.roster().seatHistory().generationOfView(leaf.view()), seat.generation());
     }
 
     public List<AttestRequest> ownRequests() {

@@ -25,7 +25,7 @@ public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) impl
         return InvalidProofException.isConclusive(() -> verify(verifier, group));
     }
 
-    private void verify(Verifier verifier, int group) throws InvalidProofException {
+    public void verify(Verifier verifier, int group) throws InvalidProofException {
         check(range.last().header().group() == group, "the batches are of another group");
         verifier.verify(range);
         if (start != null) {
@@ -35,13 +35,12 @@ public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) impl
     }
 
     /** The trim point, if a log that ends at this head has to jump there to take the batches. */
-    @Nullable
-    LogStart jumpFrom(ChainHead head) {
+    public @Nullable LogStart jumpFrom(ChainHead head) {
         return start != null && start.snapshot().height() > head.height() ? start : null;
     }
 
     /** The batches that a log which ends at this head can take. It is empty if none continues that log. */
-    List<Batch> after(ChainHead head) {
+    public List<Batch> after(ChainHead head) {
         return jumpFrom(head) != null ? range.batches() : continuing(head, range.batches());
     }
 

@@ -6,9 +6,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.tallystick.cold.ColdCounters;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
 
@@ -37,15 +41,24 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
         Gauge.builder("cold.overdue-seconds", () -> history.overdueMillis(platform.nowMicros() / 1000) / 1000)
                 .register(meters);
         Gauge.builder("cold.failing", () -> counters.isFailing() ? 1 : 0).register(meters);
-        history.chores(platform.rosters(), () -> platform.scrubRate().bytesPerSecond() / SCRUB_SLOWDOWN, isCatchingUp)
-                .forEach(chore -> runAfter(history.firstRestMillis(), chore, platform));
-        history.surveys(isCatchingUp).forEach(survey -> runAfter(0, survey, platform));
+        startChores(platform.rosters(), platform::scrubRate, isCatchingUp, platform::nowMicros, platform::dateMillis);
     }
 
-    private void runAfter(long restMillis, ColdHistory.Chore chore, Platform platform) {
-        upkeep.after(
-                1000 * restMillis,
-                () -> runAfter(chore.step(platform.nowMicros() / 1000, platform.dateMillis()), chore, platform));
+    public void startChores(
+            Supplier<Roster> rosters,
+            Supplier<Scrubber.Rate> scrub,
+            BooleanSupplier isCatchingUp,
+            LongSupplier nowMicros,
+            LongSupplier dateMillis) {
+        ToLongFunction<ColdHistory.Chore> step =
+                chore -> chore.step(nowMicros.getAsLong() / 1000, dateMillis.getAsLong());
+        history.chores(rosters, () -> scrub.get().bytesPerSecond() / SCRUB_SLOWDOWN, isCatchingUp)
+                .forEach(chore -> runAfter(history.firstRestMillis(), () -> step.applyAsLong(chore)));
+        history.surveys(isCatchingUp).forEach(survey -> runAfter(0, () -> step.applyAsLong(survey)));
+    }
+
+    private void runAfter(long restMillis, LongSupplier step) {
+        upkeep.after(1000 * restMillis, () -> runAfter(step.getAsLong(), step));
     }
 
     /** It may wait for the store. */

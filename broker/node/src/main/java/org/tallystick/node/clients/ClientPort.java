@@ -50,6 +50,7 @@ public final class ClientPort implements Acceptor {
     final LongAdder olderClients = new LongAdder();
 
     private final int ownMember;
+    private final int members;
     /** This group's part of the node's heap. */
     private final long heapBytes;
 
@@ -72,6 +73,7 @@ public final class ClientPort implements Acceptor {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
         this.heapBytes = heapBytes;
         this.ownMember = seat.member();
+        this.members = seat.size();
         this.shares = new ConnectionQuotas(seat, maxClients, meters);
         this.transport = transport;
         this.serving = serving;
@@ -117,6 +119,9 @@ public final class ClientPort implements Acceptor {
             throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
         }
         AppId id = app.credential().app();
+        if (id.member() >= members) {
+            throw new TransportException(Reason.UNREACHABLE, "it is about to start again with more members.");
+        }
         String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
         if (objection != null) {
             throw new TransportException(Reason.OVERLOADED, objection);

@@ -77,6 +77,7 @@ public final class InboundPeers implements Acceptor {
     private final PeerLoops loops;
     private final OutboundPeers outbound;
     private final ChildLinks children;
+    private final CandidateLinks candidates;
     private final Introductions introductions;
     private final NodeAssembly assembly;
     private final Map<Integer, Sender> senders = new TreeMap<>();
@@ -94,6 +95,7 @@ public final class InboundPeers implements Acceptor {
             PeerLoops loops,
             OutboundPeers outbound,
             ChildLinks children,
+            CandidateLinks candidates,
             Introductions introductions,
             ReplicaThread replica,
             UnaryOperator<PeerReceiver> interceptor,
@@ -104,6 +106,7 @@ public final class InboundPeers implements Acceptor {
         this.loops = loops;
         this.outbound = outbound;
         this.children = children;
+        this.candidates = candidates;
         this.introductions = introductions;
 
         rejectedConnections = new RejectedConnections(meters, "peers.connections-refused");
@@ -136,6 +139,13 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public void check(RemoteIdentity peer, int lane) throws TransportException {
+        if (peer instanceof RemoteIdentity.FutureNode future) {
+            candidates.check(future);
+            return;
+        }
+        if (peer instanceof RemoteIdentity.Node node && node.member() >= seat.size()) {
+            throw new TransportException(Reason.UNREACHABLE, "it is about to start again with more members.");
+        }
         if (isDescendant(peer)) {
             return;
         }
@@ -164,7 +174,7 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public Loop loopFor(RemoteIdentity peer, int lane, Loop present) {
-        if (isDescendant(peer)) {
+        if (isDescendant(peer) || peer instanceof RemoteIdentity.FutureNode) {
             return present;
         }
         return sender(((RemoteIdentity.Node) peer).member()).link(Lane.values()[lane]).loop;
@@ -172,6 +182,9 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public ConnectionHandler accept(Connection connection) {
+        if (connection.peer() instanceof RemoteIdentity.FutureNode future) {
+            return candidates.accept(connection, future);
+        }
         if (isDescendant(connection.peer())) {
             return children.accept(connection);
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
@@ -41,9 +42,17 @@ public final class Decisions {
 
     /** The changes of the roster that are open or approved. */
     Stream<SeatChange> pendingChanges() {
+        return changesThatAre(Decision.State::isPending);
+    }
+
+    /** The changes that would add the next seat, and lack only their enactment. */
+    public Stream<SeatChange> approvedSeats() {
+        return changesThatAre(Decision.State.APPROVED::equals).filter(change -> change.addsASeatTo(catalog.roster()));
+    }
+
+    private Stream<SeatChange> changesThatAre(Predicate<Decision.State> wanted) {
         return all.stream()
-                .filter(decision ->
-                        decision.stateAt(catalog.head().timeMillis()).isPending())
+                .filter(decision -> wanted.test(decision.stateAt(catalog.head().timeMillis())))
                 .map(decision -> decision.motion().changes().get(0))
                 .filter(ChangeSeat.class::isInstance)
                 .map(change -> ((ChangeSeat) change).change());

@@ -16,6 +16,11 @@ public record Seat(Roster roster, int groupId, int member) {
         return roster.generation();
     }
 
+    /** True if that roster is of a later generation. */
+    public boolean isOutgrownBy(Roster other) {
+        return other.generation().number() > generation().number();
+    }
+
     public int size() {
         return roster.members().size();
     }

@@ -26,9 +26,10 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.wire.ToClient;
 
-/** The lies that take retired keys. Once enough have leaked, the liars have a whole quorum of an earlier epoch. */
+/** The lies that take retired keys. Once enough have leaked, or the exchange has grown enough, the liars have a whole quorum of an earlier epoch. */
 public final class RetiredKeyLies extends LieFamily {
     /** Only they name a view this high, so an honest member that is in one has believed them. */
     public static final long FORGED_VIEW = 1L << 45;
@@ -83,13 +84,14 @@ public final class RetiredKeyLies extends LieFamily {
         if (first.group() != group || epoch.isEmpty() || !liar.tells(Lie.HISTORY_BY_RETIRED_KEYS)) {
             return Optional.empty();
         }
+        long firstView = generationIn(epoch.getAsInt()).firstView(0);
         Anchor anchor = dice.nextBoolean() ? range.certificate().anchor() : null;
         if (anchor != null && dice.nextBoolean()) {
-            QuorumProof proof = proof(epoch.getAsInt(), Phase.ATTEST, Leaf.of(FORGED_VIEW, range.last()));
+            QuorumProof proof = proof(epoch.getAsInt(), Phase.ATTEST, Leaf.of(FORGED_VIEW + firstView, range.last()));
             return Optional.of(new CertifiedRange(range.batches(), proof.with(anchor)));
         }
         Batch rival = Forger.rival(range.first(), Forger.parentOf(range.first()));
-        QuorumProof proof = proof(epoch.getAsInt(), Phase.ATTEST, Leaf.of(0, rival));
+        QuorumProof proof = proof(epoch.getAsInt(), Phase.ATTEST, Leaf.of(firstView, rival));
         return Optional.of(new CertifiedRange(List.of(rival), proof.with(anchor)));
     }
 
@@ -125,7 +127,8 @@ public final class RetiredKeyLies extends LieFamily {
             return;
         }
         int partition = dice.oneOf(List.copyOf(host.views().keySet()));
-        long view = liar.nextViewLed(partition, FORGED_VIEW);
+        long view = liar.nextViewLed(
+                partition, FORGED_VIEW + generationIn(epoch.getAsInt()).firstView(0));
         Digest genesis =
                 ChainHead.genesis(host.seat().roster().exchange(), partition).hash();
         var viewChange = new Statement.ViewChange(view, new Leaf(partition, 0, 0, genesis), List.of());
@@ -140,12 +143,16 @@ public final class RetiredKeyLies extends LieFamily {
     /** The latest up to that one. */
     private OptionalInt epochWithAQuorum(int atMost) {
         return IntStream.range(0, Math.min(atMost + 1, stolen.leakedEpochs()))
-                .filter(epoch -> holdersIn(epoch).size() >= host.seat().quorum())
+                .filter(epoch -> holdersIn(epoch).size() >= generationIn(epoch).quorum())
                 .max();
     }
 
+    private Generation generationIn(int epoch) {
+        return host.seat().roster().seatHistory().generationIn(epoch);
+    }
+
     private List<Integer> holdersIn(int epoch) {
-        return IntStream.range(0, host.seat().size())
+        return IntStream.range(0, generationIn(epoch).size())
                 .boxed()
                 .filter(member -> host.accomplices().contains(member) || stolen.hasLeaked(epoch, member))
                 .toList();

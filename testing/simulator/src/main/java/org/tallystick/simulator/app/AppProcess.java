@@ -29,6 +29,7 @@ import org.tallystick.simulator.machine.LoopTimer;
 import org.tallystick.simulator.machine.SimulatedClock;
 import org.tallystick.simulator.machine.SimulatedConnection;
 import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
@@ -53,7 +54,19 @@ public final class AppProcess {
 
     /** For a story in which it matters that a request times out. */
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options, Duration requestTimeout) {
-        this(context, app, options, requestTimeout, context.founders().roster().asFounded());
+        this(
+                context,
+                app,
+                options,
+                requestTimeout,
+                firstRosterOf(app.credential().app().member(), context));
+    }
+
+    private static Roster firstRosterOf(int member, GroupContext context) {
+        Roster founding = context.founders().roster().asFounded();
+        return member < founding.members().size()
+                ? founding
+                : Keyring.amend(founding, context.keyring().latest());
     }
 
     /** For an app whose roster file is later than the founding. */

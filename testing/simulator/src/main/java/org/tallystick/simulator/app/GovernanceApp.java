@@ -30,7 +30,7 @@ public final class GovernanceApp {
     private GovernanceApp(GroupContext context, int proposer, Runnable whenEnacted) {
         this.context = context;
         this.whenEnacted = whenEnacted;
-        courier = new AppProcess(context, context.founders().app(proposer, Courier.NAME), ClientOptions.DEFAULT);
+        courier = new AppProcess(context, context.app(proposer, Courier.NAME), ClientOptions.DEFAULT);
     }
 
     /** Returns the process that does so. */
@@ -75,10 +75,10 @@ public final class GovernanceApp {
         Roster roster = context.keyring().latest();
         List<String> approvers = decision.side(true, roster);
         Invariant.P6_NO_FALSE_FAILURE.require(
-                approvers.size() < founders.quorum() && decision.state() == Decision.State.OPEN,
+                approvers.size() < context.quorum() && decision.state() == Decision.State.OPEN,
                 () -> "not enacted: " + decision);
-        int next = IntStream.range(0, founders.size())
-                .map(step -> (decision.motion().proposer() + step) % founders.size())
+        int next = IntStream.range(0, context.size())
+                .map(step -> (decision.motion().proposer() + step) % context.size())
                 .filter(member -> !approvers.contains(roster.memberName(member)))
                 .findFirst()
                 .orElseThrow();

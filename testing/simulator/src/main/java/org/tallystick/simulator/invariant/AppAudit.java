@@ -36,6 +36,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** Checks what applications are told, against the log. Every message that an honest app sends has its own text. */
@@ -84,7 +85,7 @@ public final class AppAudit {
         this.messageRecord = messageRecord;
         this.world = world;
         this.honestMembers = honestMembers;
-        lastVoteMicros = new long[honestMembers.size()];
+        lastVoteMicros = new long[SimulatedMembers.MOST];
     }
 
     public SecretsAudit secrets() {

@@ -79,6 +79,8 @@ public enum Invariant {
     ONE_CHAIN_OF_ROSTERS,
     /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a partition that has the checkpoint of a later epoch. */
     RETIRED_KEYS_DECIDE_NOTHING,
+    /** A node votes only in views of the number of members that it has started with. */
+    VOTES_STAY_IN_THEIR_GENERATION,
     /** A node counts no survey from a key that it knows to be retired, although it did not know that when the survey came. */
     WORDS_GO_WITH_THEIR_KEY,
     /** No honest node follows a recovery that liars and thieves have made up. */

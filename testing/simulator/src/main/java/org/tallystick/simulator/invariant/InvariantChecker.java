@@ -76,6 +76,7 @@ public final class InvariantChecker {
     private final long[] lastSignedInRecovery;
     private final BitSet haveSigned = new BitSet();
     private final long[] highestGovernanceSynced;
+    private final int[] sizesKnown = new int[SimulatedMembers.MOST];
     private boolean hasHadARecovery;
 
     /** Watches one group. What concerns the whole exchange it shares with group 0's checker, if it is given that. */
@@ -91,10 +92,12 @@ public final class InvariantChecker {
         apps = root == null ? new AppAudit(world, honestMembers, messageRecord, log::topicOf) : root.apps;
         rights = new RightsAudit(world, honestMembers, messageRecord, founders.roster());
         this.group = founders.group();
-        founders.members().forEach(_ -> synced.add(new SyncedState(messageRecord, RecoveredState.EMPTY)));
-        highestCounterSent = new long[founders.size()];
-        lastSignedInRecovery = new long[founders.size()];
-        highestGovernanceSynced = new long[founders.size()];
+        while (synced.size() < SimulatedMembers.MOST) {
+            synced.add(new SyncedState(messageRecord, RecoveredState.EMPTY));
+        }
+        highestCounterSent = new long[SimulatedMembers.MOST];
+        lastSignedInRecovery = new long[SimulatedMembers.MOST];
+        highestGovernanceSynced = new long[SimulatedMembers.MOST];
     }
 
     public HonestMembers honestMembers() {
@@ -211,7 +214,9 @@ public final class InvariantChecker {
         heightsOwed.clear();
     }
 
-    public void onRecovered(int member, RecoveredState recovered, boolean isDamaged) {
+    /** @param size how many members its roster has */
+    public void onRecovered(int member, int size, RecoveredState recovered, boolean isDamaged) {
+        sizesKnown[member] = size;
         votes.values().forEach(audit -> audit.onRestart(member));
         if (!honestMembers.isHonest(member)) {
             return;
@@ -233,17 +238,17 @@ public final class InvariantChecker {
         var owed = new TreeMap<Integer, Long>();
         messageRecord
                 .partitions()
-                .forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, partition)));
+                .forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, size, partition)));
         heightsOwed.put(member, owed);
     }
 
-    private long heightThatAnyQuorumShows(int asker, int partition) {
+    private long heightThatAnyQuorumShows(int asker, int size, int partition) {
         return honestMembers.honest().stream()
-                .filter(member -> member != asker)
+                .filter(member -> member != asker && member < size)
                 .map(member -> heightShownBy(member, partition))
                 .sorted()
                 .toList()
-                .get(honestMembers.honestInQuorum() - 2);
+                .get(Math.max(0, honestMembers.honestInQuorumOf(size) - 2));
     }
 
     /** A recovery may give a node the batches of a topic that it does not know yet. It says nothing of those. */
@@ -354,7 +359,7 @@ public final class InvariantChecker {
         Batch last = range.last();
         int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
         Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
-                honestMembers.isQuorumWithLiars(commits),
+                honestMembers.isQuorumWithLiarsIn(range.certificate().leaf().view(), commits),
                 () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(last) + " on " + commits
                         + " honest commits");
         if (isGivenUp(range.certificate().leaf())) {
@@ -466,11 +471,20 @@ public final class InvariantChecker {
     private void onVote(int member, Statement.Vote vote, Leaf leaf) {
         requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
         requireOwnPartition(member, leaf);
+        requireOwnGeneration(member, leaf);
         votesOf(leaf.partition(), leaf.view())
                 .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
         if (vote.phase() == Phase.ATTEST) {
             attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
         }
+    }
+
+    private void requireOwnGeneration(int member, Leaf leaf) {
+        int size = honestMembers.sizeIn(leaf.view());
+        Invariant.VOTES_STAY_IN_THEIR_GENERATION.require(
+                size == sizesKnown[member],
+                () -> honestMembers.nameOf(member) + " knows of " + sizesKnown[member] + " members, and voted for "
+                        + TraceFormat.leaf(leaf) + " among " + size);
     }
 
     /** In a following group, a node that loses its disk finds the partitions that it voted in only if this holds. */
@@ -484,7 +498,7 @@ public final class InvariantChecker {
                     .filter(peer -> highestGovernanceSynced[peer] >= placedAt)
                     .count();
             Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
-                    honestMembers.isQuorumWithLiars(holders),
+                    honestMembers.isQuorumWithLiarsIn(leaf.view(), holders),
                     () -> honestMembers.nameOf(member) + " voted for " + leaf + ", whose placement only " + holders
                             + " honest members have stored");
         }
@@ -498,8 +512,8 @@ public final class InvariantChecker {
 
     /** A view may start without a word from its leader, so it counts once that has entered it. */
     private void onLockHeight(int member, Statement.LockHeight lock) {
-        int size = honestMembers.size();
-        boolean isChange = lock.view() > LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(lock.view()), size);
+        int size = honestMembers.sizeIn(lock.view());
+        boolean isChange = lock.view() > Math.ceilDiv(lock.view() >> 32 << 32, size) * size;
         if (isChange && LeaderSchedule.leader(lock.partition(), lock.view(), size) == member) {
             onViewChange(member, new Term(lock.partition(), lock.view()));
         }

@@ -16,6 +16,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
@@ -38,7 +39,9 @@ public final class RightsAudit {
         this.messageRecord = messageRecord;
         founding = roster;
         catalog = new Catalog(roster);
-        roster.members().forEach(_ -> heldSinceMillis.add(new ArrayList<>()));
+        while (heldSinceMillis.size() < SimulatedMembers.MOST) {
+            heldSinceMillis.add(new ArrayList<>());
+        }
     }
 
     void onDecisionsLost() {

@@ -18,6 +18,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
@@ -65,7 +66,7 @@ final class VoteAudit {
         this.world = world;
         this.honestMembers = honestMembers;
         this.messageRecord = messageRecord;
-        voters = IntStream.range(0, honestMembers.size())
+        voters = IntStream.range(0, SimulatedMembers.MOST)
                 .mapToObj(_ -> new Voter())
                 .toList();
     }
@@ -88,7 +89,7 @@ final class VoteAudit {
                 phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
                 () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
         if (phase != Phase.ATTEST
-                || LeaderSchedule.leader(leaf.partition(), leaf.view(), honestMembers.size()) == member) {
+                || LeaderSchedule.leader(leaf.partition(), leaf.view(), honestMembers.sizeIn(leaf.view())) == member) {
             Leaf first = voter.vouchedFor.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
             Invariant.NO_MEMBER_IS_FRAMED.require(
                     first == null || first.equals(leaf), () -> describe(member, phase, leaf) + " after " + first);
@@ -141,9 +142,11 @@ final class VoteAudit {
         return leaf.height() > earlier.height()
                 && everPrepared.getOrDefault(leaf.view(), Set.of()).stream()
                         .anyMatch(lock -> lock.height() >= earlier.height()
-                                && honestMembers.isQuorumWithLiars(preparers
-                                        .getOrDefault(lock, new BitSet())
-                                        .cardinality())
+                                && honestMembers.isQuorumWithLiarsIn(
+                                        lock.view(),
+                                        preparers
+                                                .getOrDefault(lock, new BitSet())
+                                                .cardinality())
                                 && messageRecord.covers(leaf, lock)
                                 && !messageRecord.areOnOneChain(earlier, lock));
     }
@@ -159,15 +162,17 @@ final class VoteAudit {
             voter.lockOwed = leaf;
         }
         Invariant.COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES.require(
-                honestMembers.isQuorumWithLiars(
-                        preparers.getOrDefault(leaf, new BitSet()).cardinality()),
+                honestMembers.isQuorumWithLiarsIn(
+                        leaf.view(), preparers.getOrDefault(leaf, new BitSet()).cardinality()),
                 () -> describe(member, Phase.COMMIT, leaf));
         int commits = countCommits(leaf);
-        if (honestMembers.isQuorumWithLiars(commits)) {
+        if (honestMembers.isQuorumWithLiarsIn(leaf.view(), commits)) {
             decided.add(leaf);
         }
         // Had any f others been liars, their commits would now make a quorum, and no honest member could tell.
-        if (commits > honestMembers.maxFaulty() && !SyncedState.reaches(binding.get(leaf.view()), leaf)) {
+        int size = honestMembers.sizeIn(leaf.view());
+        if (commits + SimulatedMembers.maxFaultyOf(size) >= SimulatedMembers.quorumOf(size)
+                && !SyncedState.reaches(binding.get(leaf.view()), leaf)) {
             binding.put(leaf.view(), leaf);
             everPrepared.tailMap(leaf.view(), false).values().stream()
                     .flatMap(Set::stream)
@@ -178,7 +183,7 @@ final class VoteAudit {
     private void requireSurvival(Leaf lock, Leaf later) {
         Invariant.LOCKS_SURVIVE_VIEW_CHANGES.require(
                 messageRecord.covers(later, lock),
-                () -> "f+1 honest members committed " + TraceFormat.leaf(lock) + ", yet one prepared "
+                () -> "q-f honest members committed " + TraceFormat.leaf(lock) + ", yet one prepared "
                         + TraceFormat.leaf(later));
     }
 

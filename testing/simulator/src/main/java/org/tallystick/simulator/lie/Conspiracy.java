@@ -73,7 +73,7 @@ public final class Conspiracy {
         if (madeUp == null || madeUp.bases().number() != number || madeUpWithKeysBefore != keyring.leakedEpochs()) {
             Digest exchange = keyring.latest().exchange();
             var bases = new RecoveryBases(number, List.of());
-            List<Integer> seats = context.founders().members();
+            List<Integer> seats = context.members();
             var reporters = seats.stream()
                     .map(seat -> new RecoveryPlan.Reporter(seat, 1, exchange))
                     .toList();
@@ -81,7 +81,7 @@ public final class Conspiracy {
             SigningKey stranger = SigningKey.generate(context.dice());
             List<ApprovedRecovery.Approval> approvals = seats.stream()
                     .sorted(Comparator.comparing(seat -> authorityOf(seat).isEmpty()))
-                    .limit(context.founders().quorum())
+                    .limit(context.quorum())
                     .map(seat -> ApprovedRecovery.Approval.sign(
                             exchange, authorityOf(seat).orElse(stranger), seat, plan))
                     .toList();

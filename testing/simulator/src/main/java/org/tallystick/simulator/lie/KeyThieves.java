@@ -57,7 +57,7 @@ public final class KeyThieves {
                         !other.equals(victim) && !leakedKeysTrustedBy(other).isEmpty())
                 .count();
         List<Integer> stolen = dice.shuffled(leakedKeysTrustedBy(victim)).stream()
-                .limit(Math.max(0, context.founders().quorum() - 2 - liars - unaware))
+                .limit(Math.max(0, context.quorum() - 2 - liars - unaware))
                 .toList();
         if (stolen.isEmpty()) {
             return;
@@ -66,9 +66,9 @@ public final class KeyThieves {
         Stream.concat(stolen.stream(), gang.members().stream()).forEach(seat -> survey(victim, seat, statesARecovery));
         if (dice.chance(0.7)) {
             // The network lets through just so many others that the thieves would complete a quorum.
-            List<Integer> heard = dice.shuffled(context.founders().members()).stream()
+            List<Integer> heard = dice.shuffled(context.members()).stream()
                     .filter(seat -> seat != victim.member() && !stolen.contains(seat))
-                    .limit(context.founders().quorum() - 1L - stolen.size())
+                    .limit(context.quorum() - 1L - stolen.size())
                     .toList();
             Runnable heal = context.network()
                     .block((from, to, _) ->
@@ -78,7 +78,7 @@ public final class KeyThieves {
     }
 
     private List<Integer> leakedKeysTrustedBy(SimulatedMachine machine) {
-        return context.founders().members().stream()
+        return context.members().stream()
                 .filter(seat -> seat != machine.member() && !gang.members().contains(seat))
                 .filter(seat -> context.keyring().hasLeaked(machine.epochKnown(), group, seat))
                 .toList();

@@ -208,7 +208,9 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
         return new Inspector(
                 new Seat(context.keyring().latest(), machine.group(), peer),
                 context.keyring()::latest,
-                context.founders().nodeKeys(machine.member()).agreement(),
+                context.keyring()
+                        .nodeKeys(context.keyring().latest(), machine.group(), machine.member())
+                        .agreement(),
                 context.signatures(),
                 world::nowMicros);
     }

@@ -63,7 +63,7 @@ public final class SimulatedRogueApps {
 
     /** Sends a well-signed slice whose tags are right only for some members. */
     public void publishWithBadTags(int partition, int home) {
-        List<Integer> favoured = context.dice().someOf(context.founders().members(), 0.5);
+        List<Integer> favoured = context.dice().someOf(context.members(), 0.5);
         publish(own(), home, own().withBadTags(partition, favoured::contains));
         context.world().record(Lie.BAD_TAGS, "rogue");
     }

@@ -3,6 +3,7 @@ package org.tallystick.simulator.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -59,6 +60,27 @@ public record GroupContext(
 
     public GroupContext group(int group) {
         return groups.apply(group);
+    }
+
+    /** How many members there are by now. */
+    public int size() {
+        return checker.honestMembers().size();
+    }
+
+    public int maxFaulty() {
+        return SimulatedMembers.maxFaultyOf(size());
+    }
+
+    public int quorum() {
+        return SimulatedMembers.quorumOf(size());
+    }
+
+    public List<Integer> members() {
+        return IntStream.range(0, size()).boxed().toList();
+    }
+
+    public SimulatedMembers.App app(int member, String name) {
+        return founders.app(member < founders.size() ? founders.roster() : keyring.latest(), member, name);
     }
 
     public Dice dice() {

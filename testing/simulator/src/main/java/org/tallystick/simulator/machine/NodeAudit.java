@@ -17,6 +17,7 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.assembly.NodeObserver;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
@@ -156,7 +157,7 @@ final class NodeAudit implements NodeObserver {
                 .filter(sender -> !sender.isRetiredIn(known))
                 .count();
         Invariant.WORDS_GO_WITH_THEIR_KEY.require(
-                inUse + 1 >= context.founders().quorum(),
+                inUse + 1 >= SimulatedMembers.quorumOf(known.members().size()),
                 () -> machine + " is current on the surveys of " + inUse + " keys that are in use");
     }
 

@@ -63,7 +63,8 @@ public final class SimulatedConnection implements Connection {
                 .oneOf(context.network().machines().stream()
                         .filter(candidate -> candidate.member() == member)
                         .toList());
-        node = machine.isHiddenFromApps() ? null : machine.process();
+        SimulatedNode running = machine.process();
+        node = running == null || machine.isHiddenFromApps() || app.member() >= running.size() ? null : running;
         if (node == null) {
             down(this::refuse);
         } else {

@@ -212,7 +212,12 @@ public final class SimulatedDisk implements Disk {
     }
 
     SimulatedDisk copy() {
-        var copy = new SimulatedDisk(power, freeBytes);
+        return copyOn(power, freeBytes);
+    }
+
+    /** For another machine. */
+    SimulatedDisk copyOn(PowerSupply itsPower, LongSupplier itsFreeBytes) {
+        var copy = new SimulatedDisk(itsPower, itsFreeBytes);
         var copies = new IdentityHashMap<SimulatedFile, SimulatedFile>();
         files.forEach((name, file) -> copy.files.put(name, copies.computeIfAbsent(file, SimulatedFile::copy)));
         copy.syncedNames.putAll(copy.files);

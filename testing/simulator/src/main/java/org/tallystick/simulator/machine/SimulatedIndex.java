@@ -97,7 +97,12 @@ public final class SimulatedIndex implements KeyValueStore {
     }
 
     SimulatedIndex copy() {
-        var copy = new SimulatedIndex(power);
+        return copyOn(power);
+    }
+
+    /** For another machine. */
+    SimulatedIndex copyOn(PowerSupply itsPower) {
+        var copy = new SimulatedIndex(itsPower);
         copy.current.putAll(current);
         copy.flushed.putAll(current);
         return copy;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -21,6 +22,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.stages.StageTimes;
@@ -28,7 +30,9 @@ import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
 import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.archive.BatchLocation;
@@ -51,20 +55,26 @@ public final class SimulatedMachine {
     private boolean isHiddenFromApps;
     private boolean hasRun;
     private Runnable onStart = () -> {};
+    private BooleanSupplier hidesNewSeats = () -> false;
     private AdmissionSizes admissionSizes;
 
     /** A second machine for one member is its twin. */
     public SimulatedMachine(GroupContext context, int member) {
         this.context = context;
         this.world = context.world();
-        seat = new Seat(context.founders().nodesRoster(), context.founders().group(), member);
-        boolean isTwin =
-                context.network().machines().size() >= context.founders().size();
+        Roster first = context.founders().nodesRoster();
+        seat = new Seat(
+                member < first.members().size()
+                        ? first
+                        : Keyring.amend(first, context.keyring().latest()),
+                context.founders().group(),
+                member);
+        boolean isTwin = context.network().machines().stream().anyMatch(other -> other.member() == member);
         name = context.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new SimulatedClock(world, context.dice().nextDouble(0.95, 1.05));
         storage = new SimulatedStorage(context, seat, name);
         admissionSizes = member % 2 == 0 ? AdmissionSizes.DEFAULT : NARROW_ADMISSION;
-        context.network().add(this);
+        context.network().add(this, isTwin);
     }
 
     /** Like an operator out of patience, it first ends a process that is still handing over. */
@@ -280,7 +290,24 @@ public final class SimulatedMachine {
     public boolean hasASignatureToSpare() {
         return process == null
                 || process.replica().enactedRecovery() == 0
-                || process.replica().gauges().recoverySigners() > seat.maxFaulty() + 1;
+                || process.replica().gauges().recoverySigners() > context.maxFaulty() + 1;
+    }
+
+    /** While the condition holds, its node takes no notice of a new seat. Only for a liar. */
+    public void hideNewSeatsWhile(BooleanSupplier condition) {
+        hidesNewSeats = condition;
+    }
+
+    boolean hidesNewSeats() {
+        return hidesNewSeats.getAsBoolean();
+    }
+
+    /** True unless one more member would leave its last recovery too few signatures. */
+    public boolean hasSignaturesForAnotherSeat() {
+        return process != null
+                && (process.replica().enactedRecovery() == 0
+                        || process.replica().gauges().recoverySigners()
+                                > SimulatedMembers.maxFaultyOf(context.size() + 1));
     }
 
     public void setOnStart(Runnable onStart) {
@@ -294,7 +321,7 @@ public final class SimulatedMachine {
                         group(), member(), storage.roster().keyEpoch(group(), member()), storage.roster());
     }
 
-    /** As the real node does once its keys are retired: it stops, and starts again with the next ones. */
+    /** As the real node does once its keys are retired or there are more members: it stops, and starts again. */
     void retire(SimulatedNode retired) {
         if (retired.equals(process)) {
             world.record(Milestone.NODE_RETIRED, this);
@@ -398,7 +425,9 @@ public final class SimulatedMachine {
 
     /** How often its node has held that member to have proposed two batches for one place. */
     public long equivocationsOf(int member) {
-        return process == null ? 0 : process.replica().gauges().conduct(member).equivocations();
+        return process == null || member >= process.size()
+                ? 0
+                : process.replica().gauges().conduct(member).equivocations();
     }
 
     /** What its replica and its serving of clients keep on the heap. */

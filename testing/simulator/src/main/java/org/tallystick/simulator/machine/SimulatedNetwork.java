@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class SimulatedNetwork {
     private final Dice dice;
     private final MessageRecord messageRecord;
     private final InvariantChecker checker;
-    private final List<SimulatedMachine> machines = new ArrayList<>();
+    private final List<SimulatedMachine> machines = new CopyOnWriteArrayList<>();
     private final List<Blockage> blockages = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
     private final Map<SimulatedMachine, Long> busyUntilMicros = new HashMap<>();
@@ -57,8 +58,8 @@ public final class SimulatedNetwork {
         this.checker = checker;
     }
 
-    void add(SimulatedMachine machine) {
-        machines.add(machine);
+    void add(SimulatedMachine machine, boolean isTwin) {
+        machines.add(isTwin ? machines.size() : machine.member(), machine);
     }
 
     /** The members' machines in the roster's order, then any twins. */

@@ -6,9 +6,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.config.NodeSecrets;
@@ -16,6 +18,8 @@ import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.joining.CandidateAnswer;
+import org.tallystick.consensus.joining.CandidateQuestion;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -24,8 +28,10 @@ import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
@@ -97,7 +103,8 @@ final class SimulatedNode implements Platform, PeerSender {
         rosters = new LatestRoster(seat.roster(), this::keep);
         groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = context.keyring().nodeKeys(seat.roster(), seat.groupId(), seat.member());
-        peers = context.founders().members().stream()
+        peers = IntStream.range(0, seat.size())
+                .boxed()
                 .filter(peer -> peer != seat.member())
                 .toList();
         loopTimer = new LoopTimer(world, machine, () -> run(this::takeTurn));
@@ -125,11 +132,17 @@ final class SimulatedNode implements Platform, PeerSender {
 
     private void keep(Roster roster) {
         context.rosters().onLearned(machine, roster);
-        machine.storage().keep(roster);
+        if (!hides(roster)) {
+            machine.storage().keep(roster);
+        }
         world.trace(machine, () -> "learns of epoch " + roster.epoch());
-        if (identity().isRetiredIn(roster)) {
+        if (identity().isRetiredIn(roster) || seat.isOutgrownBy(roster)) {
             after(context.dice().anyScale(100, World.SECOND), () -> machine.retire(this));
         }
+    }
+
+    private boolean hides(Roster roster) {
+        return seat.isOutgrownBy(roster) && machine.hidesNewSeats();
     }
 
     PresentedIdentity identity() {
@@ -145,7 +158,9 @@ final class SimulatedNode implements Platform, PeerSender {
 
     /** A connection tells of changed seats, and not of new groups. */
     void learnOfChanges(Roster other) {
-        if (other.epoch() > rosters.get().epoch()) {
+        if (hides(other)) {
+            world.coverage().count(Lie.NEW_SEAT_HIDDEN);
+        } else if (other.epoch() > rosters.get().epoch()) {
             rosters.learn(Keyring.amend(rosters.get(), other));
         }
     }
@@ -154,6 +169,9 @@ final class SimulatedNode implements Platform, PeerSender {
     private boolean admits(SimulatedMachine from, PresentedIdentity identity) {
         learnOfChanges(identity.roster());
         Roster known = rosters.get();
+        if (from.member() >= seat.size() || hides(identity.roster())) {
+            return false;
+        }
         if (known.epoch() > 0 && identity.isRetiredIn(known)) {
             SimulatedNode sender = from.process();
             if (sender != null) {
@@ -268,7 +286,9 @@ final class SimulatedNode implements Platform, PeerSender {
                 inbox.remove().accept(replica);
             }
         });
-        loopTimer.ringWithin(clock.trueMicrosUntil(next));
+        if (next != NodeAssembly.NO_MORE_TURNS) {
+            loopTimer.ringWithin(clock.trueMicrosUntil(next));
+        }
     }
 
     @Override
@@ -339,6 +359,10 @@ final class SimulatedNode implements Platform, PeerSender {
                                         () -> child.hearParent(machine, identity(), said, answers));
                     }
                 }));
+    }
+
+    Optional<CandidateAnswer> answerCandidate(VerifyingKey key, CandidateQuestion question) {
+        return assembly.candidates().answer(key, question);
     }
 
     private void hearParent(
@@ -447,6 +471,11 @@ final class SimulatedNode implements Platform, PeerSender {
     /** Stories change the free space at a moment of their choice, so the node does not wait for its next look. */
     void onDiskSpaceChanged() {
         run(assembly.diskSpace()::look);
+    }
+
+    /** How many members it has started with. */
+    int size() {
+        return seat.size();
     }
 
     boolean isAlive() {

@@ -94,7 +94,14 @@ public final class SimulatedStorage {
     Store openStore(Executor background, Consumer<String> notes) {
         // Both ways of making history are tried in every run.
         StoreOptions options = seat.member() % 2 == 0 ? StoreOptions.TINY : StoreOptions.TINY.with(KeepPolicy.OFTEN);
-        return Store.open(disk, index, seat, options, background, context.dice(), notes);
+        return Store.open(
+                disk,
+                index,
+                new Seat(roster, seat.groupId(), seat.member()),
+                options,
+                background,
+                context.dice(),
+                notes);
     }
 
     /** From its next start on. */
@@ -114,7 +121,7 @@ public final class SimulatedStorage {
 
     void onRecovered(RecoveredState recovered) {
         isDamaged |= isRotten;
-        context.checker().onRecovered(seat.member(), recovered, isDamaged);
+        context.checker().onRecovered(seat.member(), roster.members().size(), recovered, isDamaged);
         knowsOfAmnesia = false;
         if (recovered.hasAmnesia()) {
             onAmnesia(true);
@@ -190,7 +197,7 @@ public final class SimulatedStorage {
                 && survey.lastSeen() != null
                 && survey.lastSeen().statement().counter() > recoveredCounter) {
             needsWitness = false;
-        } else if (surveysHeard.size() < context.founders().quorum() - 2) {
+        } else if (surveysHeard.size() < roster.generation().quorum() - 2) {
             surveysHeard.add(peer);
         }
         return !needsWitness || surveysHeard.contains(peer);
@@ -311,6 +318,12 @@ public final class SimulatedStorage {
         return backup;
     }
 
+    /** For a machine that has never run. */
+    void takeOver(SimulatedDisk filled, SimulatedIndex itsIndex) {
+        disk = filled.copyOn(power, this::freeBytes);
+        index = itsIndex.copyOn(power);
+    }
+
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
     public boolean wipe() {
         boolean isWiped = replaceWith(empty(), Accident.WIPED_DISK);
@@ -412,7 +425,7 @@ public final class SimulatedStorage {
         return Store.open(
                         damaged.disk.copy(),
                         damaged.index.copy(),
-                        seat,
+                        new Seat(roster, seat.groupId(), seat.member()),
                         StoreOptions.TINY,
                         _ -> {},
                         context.dice(),

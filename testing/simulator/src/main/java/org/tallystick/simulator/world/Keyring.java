@@ -1,9 +1,12 @@
 package org.tallystick.simulator.world;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
@@ -17,9 +20,14 @@ public final class Keyring {
     private final Map<VerifyingKey, SigningKey> authorities = new HashMap<>();
     private Roster latest;
     private int leakedEpochs;
+    private IntConsumer onNewSeat = _ -> {};
 
     public Keyring(SimulatedMembers founders) {
         latest = founders.roster();
+        for (int member = founders.size(); member < SimulatedMembers.MOST; member++) {
+            SigningKey key = founders.authority(member);
+            authorities.put(key.verifyingKey(), key);
+        }
         for (int member : founders.members()) {
             authorities.put(founders.authority(member).verifyingKey(), founders.authority(member));
             for (int group = 0; group < latest.groups().size(); group++) {
@@ -35,7 +43,14 @@ public final class Keyring {
     }
 
     public void onLearned(Roster roster) {
+        int seats = latest.members().size();
         latest = amend(latest, roster);
+        IntStream.range(seats, latest.members().size()).forEach(onNewSeat);
+    }
+
+    /** It is called as soon as any node has proof of the seat. */
+    public void setOnNewSeat(IntConsumer onNewSeat) {
+        this.onNewSeat = onNewSeat;
     }
 
     /** Gives a roster the other's later changes, as a connection does, and none of its groups. */
@@ -70,10 +85,9 @@ public final class Keyring {
     }
 
     public Optional<SigningKey> leakedAuthority(int member) {
-        return latest.asOf(leakedEpochs).seatHistory().authoritiesOf(member).stream()
-                .skip(1)
-                .findFirst()
-                .map(authorities::get);
+        Roster then = latest.asOf(leakedEpochs);
+        return (member < then.members().size() ? then.seatHistory().authoritiesOf(member) : List.<VerifyingKey>of())
+                .stream().skip(1).findFirst().map(authorities::get);
     }
 
     /** The liars get every key that has been retired so far. */

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallystick.config.KeyMemory;
 import org.tallystick.config.TopicKeyring;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
@@ -18,6 +20,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 /** The members of a simulated exchange, with their secrets. They are the same for every seed, as keys are slow to make. */
 public final class SimulatedMembers {
@@ -31,7 +34,12 @@ public final class SimulatedMembers {
             "insurer",
             "railway",
             "haulier",
-            "surveyor");
+            "surveyor",
+            "pilot");
+
+    /** The most that a simulated exchange can grow to. */
+    public static final int MOST = NAMES.size();
+
     private static final Map<List<Integer>, SimulatedMembers> BY_SIZE = new ConcurrentHashMap<>();
 
     /** An app's identity and secrets. */
@@ -72,10 +80,8 @@ public final class SimulatedMembers {
         }
         List<Group> groups = IntStream.range(0, groupCount)
                 .mapToObj(id -> new Group(IntStream.range(0, size)
-                        .mapToObj(member -> new NodeEntry(
-                                nodeKeys.get(id * size + member).publicKeys(),
-                                new Address(NAMES.get(member), 2 * id + 1),
-                                new Address(NAMES.get(member), 2 * id + 2)))
+                        .mapToObj(member -> entryOf(
+                                member, id, nodeKeys.get(id * size + member).publicKeys()))
                         .toList()))
                 .toList();
         Roster grown = Roster.founding("simulated", members, groups.subList(0, founded));
@@ -127,12 +133,20 @@ public final class SimulatedMembers {
 
     /** Worked out here, so that a wrong threshold in the product cannot also blind the checks. */
     public int maxFaulty() {
-        return size() / 3;
+        return maxFaultyOf(size());
     }
 
-    /** The simulated sizes are all 3f+1. */
     public int quorum() {
-        return 2 * maxFaulty() + 1;
+        return quorumOf(size());
+    }
+
+    public static int maxFaultyOf(int size) {
+        return Math.ceilDiv(size, 3) - 1;
+    }
+
+    /** Two such sets share more than f members. */
+    public static int quorumOf(int size) {
+        return Math.ceilDiv(size + maxFaultyOf(size) + 1, 2);
     }
 
     public List<Integer> members() {
@@ -144,7 +158,22 @@ public final class SimulatedMembers {
     }
 
     public SigningKey authority(int member) {
-        return authorities.get(member);
+        return member < size() ? authorities.get(member) : SigningKey.generate(new Dice(-member));
+    }
+
+    /** The change that gives the next member its seat, with a node in each group. */
+    public SeatChange newSeat(Roster before, Supplier<PublicKeys> keys) {
+        int member = before.members().size();
+        List<SeatChange.Node> nodes = IntStream.range(0, before.groups().size())
+                .mapToObj(id -> new SeatChange.Node(id, entryOf(member, id, keys.get())))
+                .toList();
+        var holder = new Member(NAMES.get(member), authority(member).verifyingKey());
+        return new SeatChange(before.epoch() + 1, member, holder, false, nodes);
+    }
+
+    private static NodeEntry entryOf(int member, int group, PublicKeys keys) {
+        return new NodeEntry(
+                keys, new Address(NAMES.get(member), 2 * group + 1), new Address(NAMES.get(member), 2 * group + 2));
     }
 
     public PrivateKeys nodeKeys(int member) {
@@ -154,7 +183,7 @@ public final class SimulatedMembers {
     /** With a pass, or for some names with its member's secret. That wrapping is not seeded, but is never sent. */
     public TopicKeyring keyringOf(App app) {
         AppId id = app.credential.app();
-        List<SigningKey> authority = List.of(authorities.get(id.member()));
+        List<SigningKey> authority = List.of(authority(id.member()));
         boolean isOfAnEarlierRelease = id.name().hashCode() % 4 == 0;
         return (isOfAnEarlierRelease
                         ? TopicKeyring.withSecrets(roster.exchange(), authority, id)
@@ -163,8 +192,13 @@ public final class SimulatedMembers {
     }
 
     public App app(int member, String name) {
+        return app(roster, member, name);
+    }
+
+    /** @param known a roster that has the member */
+    public App app(Roster known, int member, String name) {
         var keys = PrivateKeys.generate(new Dice(31L * name.hashCode() + member));
         var app = new AppId(member, name, keys.publicKeys());
-        return new App(Credential.issue(roster, authorities.get(member), app), keys);
+        return new App(Credential.issue(known, authority(member), app), keys);
     }
 }

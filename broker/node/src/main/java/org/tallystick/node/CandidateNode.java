@@ -1,0 +1,237 @@
+package org.tallystick.node;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.cold.ColdHistory;
+import org.tallystick.cold.ColdStore;
+import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.joining.Candidate;
+import org.tallystick.consensus.joining.CandidateAnswer;
+import org.tallystick.consensus.joining.CandidateQuestion;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.assembly.ColdWork;
+import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
+import org.tallystick.serving.NodeDurations;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.archive.KeepPolicy;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+
+/**
+ * One group of a node whose member has no seat yet: a {@link Candidate} on this machine. It listens on no port, signs nothing, and leaves
+ * the permit for its {@link FirstStart} as a member alone.
+ */
+final class CandidateNode {
+    private static final Logger LOG = LoggerFactory.getLogger(CandidateNode.class);
+
+    private static final LinkLimits LIMITS = new LinkLimits(
+            Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
+    private static final long STEP_MILLIS = 50;
+    private static final long REPORT_MICROS = 30_000_000;
+    private static final int REMEMBERED_SIGNATURES = 1 << 16;
+
+    private final NodeConfig config;
+    private final Seat seat;
+    private final LatestRoster rosters;
+    private final LocalIdentity self;
+    private final Transport transport;
+    private final Store store;
+    private final Candidate candidate;
+    private final List<Source> sources;
+    private final ProofCache proofs = new ProofCache(REMEMBERED_SIGNATURES);
+
+    /** Each member has one question open, which bounds it. */
+    private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+
+    private CandidateNode(NodeConfig config, int groups, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
+        this.config = config;
+        seat = config.seat();
+        boolean isFolderNew = !Files.exists(config.dataFolder());
+        StoreOptions options = StoreOptions.DEFAULT
+                .with(KeepPolicy.onDisk(config.diskMibPerSecond()))
+                .asOneOf(groups);
+        store = parts.add(
+                DataFolder.open(config.dataFolder(), seat, options, UnaryOperator.identity(), LOG::info), Store::close);
+        if (isFolderNew) {
+            config.closeDataFolderToOthers(LOG::warn);
+        }
+        rosters = new LatestRoster(seat.roster(), later -> RosterStore.keepIfLater(later, config));
+        if (config.cold() != null) {
+            Worker upkeep =
+                    parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
+            ColdStore cold = parts.add(config.cold().open(), ColdStore::close);
+            var history =
+                    new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
+            new ColdWork(parts.add(history, ColdHistory::close), upkeep, upkeep)
+                    .startChores(
+                            rosters, config::scrub, () -> true, CandidateNode::nowMicros, System::currentTimeMillis);
+        }
+        self = LocalIdentity.ofFutureNode(rosters, seat.groupId(), config.keys().signing());
+        transport = parts.add(new Transport("candidate", config.threads().peers()), Transport::close);
+        sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
+        candidate = new Candidate(
+                seat,
+                rosters,
+                store.recovered(),
+                store,
+                (member, question) -> sources.get(member).ask(question));
+    }
+
+    /**
+     * Fetches the history until the exchange has another member, which is this one if all is well, or until it is called off.
+     *
+     * @param groups how many the process hosts
+     */
+    static void run(
+            NodeConfig config, int groups, BooleanSupplier isCalledOff, Thread.UncaughtExceptionHandler onFailure)
+            throws InterruptedException {
+        var parts = new OpenParts();
+        try {
+            new CandidateNode(config, groups, parts, onFailure).fetch(isCalledOff);
+        } catch (Candidate.StrayedException e) {
+            throw new ConfigException(
+                    e.getMessage() + " It has cast no vote. Delete " + config.dataFolder() + ", and start it again.",
+                    e);
+        } finally {
+            parts.close();
+        }
+    }
+
+    private void fetch(BooleanSupplier isCalledOff) throws InterruptedException {
+        LOG.info(
+                "This node has no seat in exchange {} yet. It fetches the history of group {} once a quorum has approved the"
+                        + " seat, and votes once that is enacted.",
+                seat.roster().name(),
+                seat.groupId());
+        long lookedAt = nowMicros();
+        long reportedAt = lookedAt;
+        boolean hasRoom = true;
+        boolean wasCaughtUp = false;
+        while (!isCalledOff.getAsBoolean() && !seat.isOutgrownBy(rosters.get())) {
+            long now = nowMicros();
+            if (now - lookedAt >= NodeDurations.UPKEEP_MICROS) {
+                hasRoom = store.diskSpace((now - lookedAt) / 1000) == DiskSpace.ENOUGH;
+                lookedAt = now;
+            }
+            if (hasRoom && store.pressure() == 0) {
+                candidate.step(now);
+            }
+            if (candidate.isCaughtUp(now) != wasCaughtUp || (!wasCaughtUp && now - reportedAt >= REPORT_MICROS)) {
+                wasCaughtUp = candidate.isCaughtUp(now);
+                reportedAt = now;
+                LOG.info(
+                        "This node has fetched {} MiB, and {}",
+                        candidate.bytesFetched() / Limits.MIB,
+                        wasCaughtUp
+                                ? "has caught up. Its seat can be enacted."
+                                : hasRoom ? "has not caught up." : "waits for room on its disk.");
+            }
+            Runnable input = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);
+            if (input != null) {
+                input.run();
+            }
+        }
+    }
+
+    private static long nowMicros() {
+        return System.nanoTime() / 1000;
+    }
+
+    /** One member's node. Its state belongs to its loop. */
+    private final class Source implements ConnectionHandler {
+        private final int member;
+        private final Loop loop = transport.nextLoop();
+        private @Nullable Connection connection;
+        private @Nullable CandidateQuestion open;
+
+        Source(int member) {
+            this.member = member;
+        }
+
+        void ask(CandidateQuestion question) {
+            loop.execute(() -> {
+                boolean isOverdue = open != null;
+                open = question;
+                if (connection == null) {
+                    var node = new RemoteIdentity.Node(seat.groupId(), member);
+                    Address address =
+                            rosters.get().group(seat.groupId()).node(member).peerAddress();
+                    connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
+                } else if (isOverdue) {
+                    connection.close();
+                } else {
+                    connection.send(question);
+                }
+            });
+        }
+
+        @Override
+        public void onOpen(Connection opened) {
+            opened.send(Objects.requireNonNull(open));
+        }
+
+        @Override
+        public void onFrame(Connection from, ByteBuffer payload) {
+            MalformedException.require(open != null, "nothing was asked");
+            open = null;
+            try {
+                CandidateAnswer.Verified verified = ByteReader.decode(payload, CandidateAnswer::read)
+                        .verify(new Verifier(rosters.get(), proofs), seat.groupId());
+                inbox.add(() -> candidate.onAnswer(member, verified, nowMicros()));
+            } catch (InvalidProofException e) {
+                if (!e.isOutdated()) {
+                    warn(e.getMessage());
+                }
+                from.close();
+            }
+        }
+
+        @Override
+        public void onClose(Connection closed, TransportException cause) {
+            connection = null;
+            open = null;
+            if (cause.reason() != TransportException.Reason.CLOSED) {
+                warn(cause.getMessage());
+            }
+            inbox.add(() -> candidate.onFailure(member, nowMicros()));
+        }
+
+        private void warn(@Nullable String problem) {
+            String name = rosters.get().memberName(member);
+            LOG.warn(LogLimiter.onceAPeriod("candidate " + name), "Cannot fetch from {}: {}", name, problem);
+        }
+    }
+}
