@@ -167,7 +167,7 @@ public final class RandomRosterChanges {
         enact(change, _ -> {});
     }
 
-    private SeatChange nextSeat() {
+    SeatChange nextSeat() {
         return exchange.context().founders().newSeat(keyring.latest(), () -> keyring.newNodeKeys(dice));
     }
 

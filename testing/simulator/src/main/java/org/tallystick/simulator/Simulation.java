@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.simulator.lie.OldQuorums;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -164,6 +165,9 @@ public final class Simulation {
             traffic.addRegisters();
         }
         recruitLiars();
+        if (has(Variant.RESIZES) && dice.nextBoolean()) {
+            groups.forEach(group -> new OldQuorums(group.context(), group.conspiracy()));
+        }
         if (has(Variant.COLD)) {
             cold = groups.stream().map(RandomColdHistory::new).toList();
         }
@@ -423,6 +427,7 @@ public final class Simulation {
                         && lie != Lie.FLOOD
                         && lie != Lie.GROWTH_HIDDEN
                         && lie != Lie.NEW_SEAT_HIDDEN
+                        && lie != Lie.OLD_QUORUM_FINISHED
                         && !RetiredKeyLies.LIES.contains(lie)
                         && !RecoveryLies.LIES.contains(lie)
                         && lie != Lie.SURVEY_BY_A_STOLEN_KEY

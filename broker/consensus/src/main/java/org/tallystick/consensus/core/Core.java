@@ -113,23 +113,6 @@ public final class Core {
         partitions.all().forEach(Partition::markChanged);
     }
 
-    /**
-     * A replica ends before it has stored the certificate of a resize, but its roster holds that. Without it the new generation would
-     * certify that batch again, which would prove nothing to a reader of the log that has the roster before. Call it in the first turn.
-     */
-    public void takeProofOfResize() {
-        int epoch = seat.generation().firstEpoch();
-        if (epoch > 0 && !recovery().isHalted()) {
-            EpochProof proof = EpochProof.chainOf(seat.roster()).get(epoch - 1);
-            partitions.ifHosted(Catalog.GOVERNANCE_PARTITION, governance -> {
-                if (proof.batch().follows(governance.chain.certified())) {
-                    certification.adopt(
-                            governance, new CertifiedRange(List.of(proof.batch()), proof.certificate()), null);
-                }
-            });
-        }
-    }
-
     // Inputs.
 
     /**

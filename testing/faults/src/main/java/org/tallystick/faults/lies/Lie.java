@@ -107,6 +107,7 @@ public enum Lie {
     COUNTER_BY_A_RETIRED_KEY,
     /** Its node goes on among the members of before, and tells nobody of the new seat. */
     NEW_SEAT_HIDDEN,
+    OLD_QUORUM_FINISHED,
     /** From a thief that connects under a member's key, to a node that does not know it to be retired. */
     SURVEY_BY_A_STOLEN_KEY,
 

@@ -380,6 +380,11 @@ public final class SimulatedMachine {
         return process == null ? 0 : process.store().height(partition);
     }
 
+    /** The highest that it has attested in the partition, or 0 while it is down. */
+    public long heightOwed(int partition) {
+        return process == null ? 0 : process.replica().heightOwed(partition);
+    }
+
     /** It must be running. */
     public Store store() {
         return Objects.requireNonNull(process).store();
