@@ -81,6 +81,12 @@ public final class ThinBench implements Callable<Integer> {
                 Thread.sleep(5 * TICK_MILLIS);
                 steps.add(measure(1000 * thousands, nodes, clients.sources));
                 System.out.println(steps.getLast().line());
+                if (options.oddCheckout != null) {
+                    System.out.println(steps.getLast().halves());
+                }
+                if (options.showsStages) {
+                    System.out.println(steps.getLast().allStages());
+                }
                 if (steps.getLast().isBehind()) {
                     break;
                 }
@@ -121,8 +127,8 @@ public final class ThinBench implements Callable<Integer> {
             acknowledged += acknowledgements.getTotalCount();
         }
         double seconds = (System.currentTimeMillis() - beganMillis) / 1e3;
-        Map<String, ThreadUse> threads = nodes.threadUse();
-        threads.replaceAll((_, use) -> use.times(1 / seconds));
+        List<Map<String, ThreadUse>> threads = nodes.threadUse();
+        threads.forEach(kinds -> kinds.replaceAll((_, use) -> use.times(1 / seconds)));
         return new ThinStep(
                 offered,
                 acknowledged / seconds,

@@ -1,6 +1,5 @@
 package org.tallystick.bench.thin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
@@ -13,7 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.bench.machine.CoreWaits;
 import org.tallystick.config.Folders;
@@ -29,7 +28,7 @@ final class ThinNodes implements AutoCloseable {
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private record Running(ChildProcess child, Path log, int member, String http, CoreWaits threads) {}
+    private record Running(ChildProcess child, Path log, int member, List<String> httpAddresses, CoreWaits threads) {}
 
     private final ThinOptions options;
     private final Path checkout;
@@ -37,21 +36,24 @@ final class ThinNodes implements AutoCloseable {
 
     ThinNodes(ThinOptions options, Path checkout) {
         this.options = options;
-        this.checkout = checkout.toAbsolutePath();
+        this.checkout = checkout;
     }
 
-    /** Founds the exchange, and starts a process for each {@code node.json} of it. */
-    ExchangeFolder start() throws IOException, InterruptedException {
-        Path listed = checkout.resolve("cli/target/runtime.classpath");
+    private static String classpathOf(Path built) throws IOException {
+        Path listed = built.resolve("cli/target/runtime.classpath");
         if (!Files.exists(listed)) {
-            throw new IOException(checkout + " is not a built checkout. Run ./tally --version there.");
+            throw new IOException(built + " is not a built checkout. Run ./tally --version there.");
         }
-        String classpath = Files.readString(listed).strip();
+        return Files.readString(listed).strip();
+    }
+
+    /** Founds the exchange, and starts it. */
+    ExchangeFolder start() throws IOException, InterruptedException {
         Process founding = new ProcessBuilder(
                         JAVA,
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
-                        classpath + File.pathSeparator + System.getProperty("java.class.path"),
+                        classpathOf(checkout) + File.pathSeparator + System.getProperty("java.class.path"),
                         ThinFounding.class.getName(),
                         options.dir.toString(),
                         Integer.toString(options.members),
@@ -62,25 +64,40 @@ final class ThinNodes implements AutoCloseable {
             throw new IOException("The exchange could not be founded.");
         }
         ExchangeFolder folder = ExchangeFolder.open(options.dir);
-        List<Path> files;
-        try (Stream<Path> found = Files.find(options.dir, 2, (path, _) -> path.endsWith("node.json"))) {
-            files = found.sorted().toList();
-        }
-        for (Path file : files) {
-            var config = (ObjectNode) JSON.readTree(file.toFile());
-            int member =
-                    folder.roster().memberNames().indexOf(config.get("member").asText());
-            adjust(config, files.size() / options.members);
-            JSON.writeValue(file.toFile(), config);
-            Path log = file.resolveSibling("node.log");
-            ChildProcess child = ChildProcess.start(command(member, classpath, file), log);
-            all.add(new Running(child, log, member, config.get("httpListen").asText(), new CoreWaits()));
+        List<Integer> groups = IntStream.range(0, options.groups()).boxed().toList();
+        for (int member = 0; member < options.members; member++) {
+            for (List<Integer> together :
+                    options.isApart ? groups.stream().map(List::of).toList() : List.of(groups)) {
+                launch(folder, member, together);
+            }
         }
         return folder;
     }
 
-    private void adjust(ObjectNode config, int processesOfMember) {
-        config.put("diskMibPerSecond", options.diskMibPerSecond / processesOfMember);
+    private void launch(ExchangeFolder folder, int member, List<Integer> groups) throws IOException {
+        Path built = options.oddCheckout != null && member % 2 == 1 ? options.oddCheckout : checkout;
+        var command = new ArrayList<>(List.of("taskset", "-c", options.coresOf(member), JAVA));
+        command.add("@" + built.resolve("broker/node/src/main/resources/org/tallystick/node/jvm.options"));
+        command.addAll(List.of("-Xms" + options.heap, "-Xmx" + options.heap, "-XX:+AlwaysPreTouch"));
+        command.add("-Djava.io.tmpdir=" + options.dir);
+        command.addAll(options.jvmOptions);
+        command.addAll(all.isEmpty() ? options.firstJvmOptions : List.of());
+        command.addAll(List.of("-cp", classpathOf(built), NodeMain.class.getName()));
+        var httpAddresses = new ArrayList<String>();
+        for (int group : groups) {
+            File file = folder.configFile(member, group).toFile();
+            var config = (ObjectNode) JSON.readTree(file);
+            adjust(config);
+            JSON.writeValue(file, config);
+            command.add(file.toString());
+            httpAddresses.add(config.get("httpListen").asText());
+        }
+        Path log = folder.logFile(member, groups.getFirst());
+        all.add(new Running(ChildProcess.start(command, log), log, member, httpAddresses, new CoreWaits()));
+    }
+
+    private void adjust(ObjectNode config) {
+        config.put("diskMibPerSecond", options.diskMibPerSecond / options.groups());
         if (options.clientThreads != null) {
             config.withObjectProperty("threads").put("clients", options.clientThreads);
         }
@@ -90,17 +107,6 @@ final class ThinNodes implements AutoCloseable {
         if (options.paceMicros != null) {
             config.withObjectProperty("tuning").put("paceMicros", options.paceMicros);
         }
-    }
-
-    private List<String> command(int member, String classpath, Path configFile) {
-        var command = new ArrayList<>(List.of("taskset", "-c", options.coresOf(member), JAVA));
-        command.add("@" + checkout.resolve("broker/node/src/main/resources/org/tallystick/node/jvm.options"));
-        command.addAll(List.of("-Xms" + options.heap, "-Xmx" + options.heap, "-XX:+AlwaysPreTouch"));
-        command.add("-Djava.io.tmpdir=" + options.dir);
-        command.addAll(options.jvmOptions);
-        command.addAll(all.isEmpty() ? options.firstJvmOptions : List.of());
-        command.addAll(List.of("-cp", classpath, NodeMain.class.getName(), configFile.toString()));
-        return command;
     }
 
     private List<Running> measured() {
@@ -115,36 +121,35 @@ final class ThinNodes implements AutoCloseable {
         }
     }
 
-    /** What each kind of thread of a mean member has used since the last call. */
-    Map<String, ThreadUse> threadUse() throws IOException {
+    /** By measured member, what each kind of its threads has used since the last call. */
+    List<Map<String, ThreadUse>> threadUse() throws IOException {
         requireRunning();
-        var kinds = new TreeMap<String, ThreadUse>();
-        double share = options.isAlone() ? 1 : 1.0 / options.members;
+        var byMember = new TreeMap<Integer, Map<String, ThreadUse>>();
         for (Running one : measured()) {
+            Map<String, ThreadUse> kinds = byMember.computeIfAbsent(one.member, _ -> new TreeMap<>());
             one.threads
                     .read(Path.of("/proc/" + one.child.process().pid()))
                     .byKind()
-                    .forEach((kind, use) -> kinds.merge(kind, use.times(share), ThreadUse::plus));
+                    .forEach((kind, use) -> kinds.merge(kind, use, ThreadUse::plus));
         }
-        return kinds;
+        return List.copyOf(byMember.values());
     }
 
-    /** Each node's median of each second since then, in milliseconds. */
-    Map<Stage, List<Double>> stagesSince(long dateMillis) throws IOException {
-        var medians = new EnumMap<Stage, List<Double>>(Stage.class);
-        for (Running one : measured()) {
-            URI page = URI.create("http://" + one.http + "/stages?since=" + dateMillis);
-            JsonNode seconds;
+    /** What each node has timed in each second since then. */
+    Map<Stage, List<StageTimes.Percentiles>> stagesSince(long dateMillis) throws IOException {
+        var stages = new EnumMap<Stage, List<StageTimes.Percentiles>>(Stage.class);
+        for (String address :
+                measured().stream().flatMap(one -> one.httpAddresses.stream()).toList()) {
+            URI page = URI.create("http://" + address + "/stages?since=" + dateMillis);
             try (var in = page.toURL().openStream()) {
-                seconds = JSON.readTree(in);
-            }
-            for (StageTimes.Second second : JSON.treeToValue(seconds, StageTimes.Second[].class)) {
-                second.stages()
-                        .forEach((stage, times) -> medians.computeIfAbsent(stage, _ -> new ArrayList<>())
-                                .add(times.p50Micros() / 1e3));
+                for (StageTimes.Second second : JSON.readValue(in, StageTimes.Second[].class)) {
+                    second.stages()
+                            .forEach((stage, times) -> stages.computeIfAbsent(stage, _ -> new ArrayList<>())
+                                    .add(times));
+                }
             }
         }
-        return medians;
+        return stages;
     }
 
     @Override

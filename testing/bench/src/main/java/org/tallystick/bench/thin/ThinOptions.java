@@ -34,12 +34,25 @@ final class ThinOptions {
             description = "Built checkouts whose nodes run, in turn. Default: this one.")
     List<Path> checkouts = List.of(Path.of(System.getProperty("tallystick.root", ".")));
 
+    @Option(
+            names = "odd",
+            description = "A built checkout that the odd members run. Both halves' threads are then printed, and"
+                    + " compare well on a noisy machine.")
+    @Nullable
+    Path oddCheckout;
+
+    @Option(names = "detail", arity = "1", description = "Also prints every stage's p50 and p99.")
+    boolean showsStages;
+
     @Option(names = "members", description = "The size of the exchange.")
     int members = 4;
 
     @Option(names = "groups", description = "Default: as many as a founding proposes for such machines.")
     @Nullable
     Integer groups;
+
+    @Option(names = "apart", arity = "1", description = "Gives each group a process, as earlier releases need.")
+    boolean isApart;
 
     @Option(names = "cores", description = "Each member's cores.")
     int cores = 6;
@@ -109,7 +122,7 @@ final class ThinOptions {
     }
 
     int groups() {
-        return groups == null ? 1 : groups;
+        return groups == null ? Math.max(1, Math.round((isAlone() ? aloneCores : cores) / 4f)) : groups;
     }
 
     int publishers() {

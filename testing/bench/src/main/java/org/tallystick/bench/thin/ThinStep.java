@@ -1,20 +1,24 @@
 package org.tallystick.bench.thin;
 
+import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes;
 
 /**
  * What was measured at one rate. Delays are those of deliveries, or of acknowledgements if nobody subscribes.
  *
  * @param middleP99Millis the median of the seconds' p99s
- * @param threads a member's, in cores
+ * @param members each one's threads, in cores
  * @param losses empty unless a slice was refused or a connection closed
  */
 record ThinStep(
@@ -25,8 +29,8 @@ record ThinStep(
         double middleP99Millis,
         double loadCores,
         String losses,
-        Map<String, ThreadUse> threads,
-        Map<Stage, List<Double>> stageMillis) {
+        List<Map<String, ThreadUse>> members,
+        Map<Stage, List<StageTimes.Percentiles>> stages) {
     /** Threads that took less of a core are not listed. */
     private static final double LISTED_CORES = 0.045;
 
@@ -50,27 +54,31 @@ record ThinStep(
         return acknowledged < 0.9 * offered || p50Millis > 500;
     }
 
-    /** Without the compilers, which are still busy in so short a run. */
-    double cores() {
-        return threads.entrySet().stream()
-                .filter(kind -> !isCompiler(kind.getKey()))
-                .mapToDouble(kind -> kind.getValue().cpuSeconds())
-                .sum();
-    }
-
-    private static boolean isCompiler(String kind) {
-        return kind.matches("C[12] .*");
-    }
-
-    /** A thread's figures are the percent of a core that it ran, and that it waited for one. */
-    String line() {
-        var listed = new TreeMap<String, ThreadUse>();
-        threads.forEach((kind, use) -> {
-            if (!isCompiler(kind)) {
+    /** Those of a mean member among these. The compilers are left out, as they are still busy in so short a run. */
+    private Map<String, ThreadUse> threads(IntPredicate counts) {
+        int[] chosen = IntStream.range(0, members.size()).filter(counts).toArray();
+        var mean = new TreeMap<String, ThreadUse>();
+        for (int member : chosen) {
+            members.get(member).forEach((kind, use) -> {
                 String name = kind.matches("G[1C] .*") ? "gc" : SHORT_NAMES.getOrDefault(kind, kind.replace(' ', '-'));
-                listed.merge(name, use, ThreadUse::plus);
-            }
-        });
+                if (!kind.matches("C[12] .*")) {
+                    mean.merge(name, use.times(1.0 / chosen.length), ThreadUse::plus);
+                }
+            });
+        }
+        return mean;
+    }
+
+    private static ThreadUse sumOf(Map<String, ThreadUse> threads) {
+        return threads.values().stream().reduce(new ThreadUse(0, 0, 0), ThreadUse::plus);
+    }
+
+    double cores() {
+        return sumOf(threads(_ -> true)).cpuSeconds();
+    }
+
+    String line() {
+        Map<String, ThreadUse> threads = threads(_ -> true);
         return String.format(
                 Locale.ROOT,
                 "%dk ack=%.0fk p50=%.0f p99=%.0f mid=%.0f cores=%.2f wait=%.1f load=%.1f%s |%s | %s",
@@ -80,22 +88,52 @@ record ThinStep(
                 p99Millis,
                 middleP99Millis,
                 cores(),
-                threads.values().stream().mapToDouble(ThreadUse::waitedSeconds).sum(),
+                sumOf(threads).waitedSeconds(),
                 loadCores,
                 losses,
-                listed.entrySet().stream()
-                        .filter(kind -> kind.getValue().cpuSeconds() >= LISTED_CORES)
-                        .map(kind -> String.format(
-                                Locale.ROOT,
-                                " %s=%.0f+%.0f",
-                                kind.getKey(),
-                                100 * kind.getValue().cpuSeconds(),
-                                100 * kind.getValue().waitedSeconds()))
-                        .collect(Collectors.joining()),
+                listOf(threads, " %s=%.0f+%.0f"),
                 Stream.of(Stage.PROPOSE, Stage.PREPARE, Stage.COMMIT, Stage.CERTIFY, Stage.ACKNOWLEDGE, Stage.SYNC)
-                        .map(stage -> String.format(
-                                Locale.ROOT, "%.1f", median(stageMillis.getOrDefault(stage, List.of(0.0)), one -> one)))
+                        .map(stage -> millis(stage, StageTimes.Percentiles::p50Micros))
                         .collect(Collectors.joining(" ")));
+    }
+
+    /** The pattern takes a name, the percent of a core that those threads ran, and that they waited for one. */
+    private static String listOf(Map<String, ThreadUse> threads, String pattern) {
+        var list = new Formatter(Locale.ROOT);
+        threads.forEach((name, use) -> {
+            if (use.cpuSeconds() >= LISTED_CORES) {
+                list.format(pattern, name, 100 * use.cpuSeconds(), 100 * use.waitedSeconds());
+            }
+        });
+        return list.toString();
+    }
+
+    /** The median over nodes and seconds. */
+    private String millis(Stage stage, ToDoubleFunction<StageTimes.Percentiles> micros) {
+        List<StageTimes.Percentiles> seconds = stages.get(stage);
+        return String.format(Locale.ROOT, "%.1f", seconds == null ? 0 : median(seconds, micros) / 1e3);
+    }
+
+    String halves() {
+        return Stream.of(0, 1)
+                .map(half -> {
+                    Map<String, ThreadUse> threads = threads(member -> member % 2 == half);
+                    return String.format(
+                            Locale.ROOT,
+                            "  %s cores=%.2f wakes=%.0f |%s",
+                            half == 0 ? "even" : "odd ",
+                            sumOf(threads).cpuSeconds(),
+                            sumOf(threads).runs(),
+                            listOf(threads, " %s=%.1f"));
+                })
+                .collect(Collectors.joining("\n"));
+    }
+
+    String allStages() {
+        return stages.keySet().stream()
+                .map(stage -> stage + "=" + millis(stage, StageTimes.Percentiles::p50Micros) + "/"
+                        + millis(stage, StageTimes.Percentiles::p99Micros))
+                .collect(Collectors.joining(" ", "  ", ""));
     }
 
     /** For the same rate in several runs. One that ended earlier counts as the worst. */
