@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.lie.OldQuorums;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
 import org.tallystick.simulator.lie.KeyThieves;
+import org.tallystick.simulator.lie.OldQuorums;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;

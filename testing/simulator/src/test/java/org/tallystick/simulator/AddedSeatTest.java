@@ -1,29 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.ledger.governance.ChangeSeat;
-import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.faults.lies.Lie;
-import org.tallystick.faults.lies.RetiredKeyLies;
-import org.tallystick.simulator.world.Milestone;
-import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.simulator.machine.SimulatedMachine;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.roster.LeaderSchedule;
-import org.tallystick.consensus.message.Proposal;
-import org.tallystick.consensus.message.Statement;
-import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.proof.Phase;
-import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.app.Publication;
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.consensus.env.Tuning;
-import org.tallystick.simulator.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -31,6 +7,26 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
+import org.tallystick.faults.lies.RetiredKeyLies;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
 
 /** Four members admit more. The first partition of their topic is led by member 1. */
 class AddedSeatTest {
@@ -47,7 +43,8 @@ class AddedSeatTest {
         exchange.startAll();
         var created = new ArrayList<Topic>();
         exchange.createTopic("releases", 1, 0, created::add);
-        exchange.runUntil(() -> exchange.context().checker().placedTopic("releases").isPresent() && !created.isEmpty());
+        exchange.runUntil(
+                () -> exchange.context().checker().placedTopic("releases").isPresent() && !created.isEmpty());
         exchange.runUntilCaughtUp(exchange.machines());
         releases = created.getFirst();
     }
@@ -57,7 +54,9 @@ class AddedSeatTest {
     }
 
     private List<String> publishAndWait(int count) {
-        List<String> texts = IntStream.range(0, count).mapToObj(number -> "release " + number).toList();
+        List<String> texts = IntStream.range(0, count)
+                .mapToObj(number -> "release " + number)
+                .toList();
         texts.forEach(text -> exchange.runUntil(publish(text)::isAcknowledged));
         return texts;
     }
@@ -98,7 +97,8 @@ class AddedSeatTest {
 
     private List<Integer> generationsCertifying(int partition) {
         return exchange.context().messageRecord().ranges(partition).stream()
-                .map(range -> LeaderSchedule.generationOf(range.certificate().leaf().view()))
+                .map(range ->
+                        LeaderSchedule.generationOf(range.certificate().leaf().view()))
                 .toList();
     }
 
@@ -114,7 +114,8 @@ class AddedSeatTest {
         exchange.runUntil(members::isDoneEverywhere);
 
         assertThat(readAt(4)).containsExactly("release 4711");
-        assertThat(exchange.context().messageRecord().log(RELEASES).getFirst().epoch()).isZero();
+        assertThat(exchange.context().messageRecord().log(RELEASES).getFirst().epoch())
+                .isZero();
         assertThat(generationsCertifying(RELEASES)).containsOnly(1);
     }
 
@@ -134,11 +135,15 @@ class AddedSeatTest {
     @Test
     void votesOfTheOldGenerationThatArriveLateAreNotCounted() {
         SimulatedMachine late = exchange.member(3);
-        exchange.network().block((_, to, message) -> to.equals(late)
-                && message instanceof HistoryReply reply
-                && reply.ranges().stream().anyMatch(range -> range.partition() == RELEASES));
-        Runnable end = exchange.network().delay(5 * SECOND, (_, to, message) -> to.equals(late)
-                && (proposesReleases(message) || isVoteOnReleases(Phase.ATTEST, message)));
+        exchange.network()
+                .block((_, to, message) -> to.equals(late)
+                        && message instanceof HistoryReply reply
+                        && reply.ranges().stream().anyMatch(range -> range.partition() == RELEASES));
+        Runnable end = exchange.network()
+                .delay(
+                        5 * SECOND,
+                        (_, to, message) -> to.equals(late)
+                                && (proposesReleases(message) || isVoteOnReleases(Phase.ATTEST, message)));
         var attested = new ArrayList<PeerMessage>();
         exchange.network().tap((from, message) -> {
             if (from.equals(late) && isVoteOnReleases(Phase.ATTEST, message)) {
@@ -161,7 +166,8 @@ class AddedSeatTest {
         List<String> texts = publishAndWait(3);
         Runnable heal = exchange.network().block((_, _, message) -> proposesReleases(message));
         addASeat();
-        exchange.runUntil(() -> generationsCertifying(Catalog.GOVERNANCE_PARTITION).contains(1));
+        exchange.runUntil(
+                () -> generationsCertifying(Catalog.GOVERNANCE_PARTITION).contains(1));
         addASeat();
         exchange.runUntil(() -> exchange.machines().stream().allMatch(machine -> machine.epochKnown() == 2));
         heal.run();
@@ -239,18 +245,24 @@ class AddedSeatTest {
         publishAndWait(50);
         SeatChange change = members.nextSeat();
         BooleanSupplier isCaughtUp = exchange.startCandidates(change);
-        assertThat(exchange.reaches(isCaughtUp, 10 * SECOND)).as("before the approval").isFalse();
+        assertThat(exchange.reaches(isCaughtUp, 10 * SECOND))
+                .as("before the approval")
+                .isFalse();
 
         exchange.enact(0, List.of(new ChangeSeat(change)), () -> {});
         exchange.runUntil(isCaughtUp);
         exchange.member(3).cutPower();
-        exchange.network().block((_, _, message) -> message instanceof HistoryReply reply
-                && reply.ranges().stream().anyMatch(range -> range.partition() == RELEASES && range.first().height() <= 50));
+        exchange.network()
+                .block((_, _, message) -> message instanceof HistoryReply reply
+                        && reply.ranges().stream()
+                                .anyMatch(range -> range.partition() == RELEASES
+                                        && range.first().height() <= 50));
         members.enact(change, _ -> {});
         exchange.runUntil(() -> exchange.context().size() == 5);
         exchange.member(4).start();
 
-        assertThat(exchange.reaches(publish("release 4711")::isAcknowledged, 3 * SECOND)).isTrue();
+        assertThat(exchange.reaches(publish("release 4711")::isAcknowledged, 3 * SECOND))
+                .isTrue();
         assertThat(exchange.count(Milestone.AMNESIA_FOUND)).isZero();
     }
 }

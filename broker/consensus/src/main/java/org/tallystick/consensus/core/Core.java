@@ -28,7 +28,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
-import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * The only way to change the safety core. Its inputs are what the inspector has verified. Its commands are safe whenever they are

@@ -1,30 +1,30 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.consensus.message.LockChain;
-import org.tallystick.faults.lies.Lie;
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.crypto.SigningKey;
-import org.tallystick.ledger.proof.Bundle;
-import org.tallystick.ledger.roster.Generation;
-import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.LeaderSchedule;
-import org.tallystick.ledger.proof.LeafSet;
-import org.tallystick.consensus.message.Statement;
-import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.simulator.machine.SimulatedMachine;
-import org.tallystick.simulator.world.World;
-import org.tallystick.ledger.proof.BundleId;
-import org.tallystick.simulator.machine.GroupContext;
-import org.tallystick.ledger.proof.SignedVote;
-import org.tallystick.ledger.proof.Phase;
-import org.tallystick.consensus.message.Proposal;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Generation;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.World;
 
 /**
  * Once a seat has been added, the liars go back to the last proposals from before it. They send those again, vote for them, and add
@@ -114,10 +114,16 @@ public final class OldQuorums {
             }
             if (phase != Phase.COMMIT && votes.size() >= old.quorum()) {
                 int index = context.dice().nextInt(bundle.size());
-                var proof = new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), List.copyOf(votes.values()));
+                var proof =
+                        new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), List.copyOf(votes.values()));
                 int sender = context.dice().oneOf(gang.members());
-                context.world().record(Lie.OLD_QUORUM_FINISHED, context.founders().nameOf(sender));
-                send(sender, new LockChain(proof, List.of(round.proposal.entries().get(index).batch())));
+                context.world()
+                        .record(Lie.OLD_QUORUM_FINISHED, context.founders().nameOf(sender));
+                send(
+                        sender,
+                        new LockChain(
+                                proof,
+                                List.of(round.proposal.entries().get(index).batch())));
             }
         }
     }
@@ -125,7 +131,8 @@ public final class OldQuorums {
     private void send(int liar, PeerMessage message) {
         SimulatedMachine machine = context.network().machines().get(liar);
         if (machine.isRunning()) {
-            List<Integer> peers = context.members().stream().filter(peer -> peer != liar).toList();
+            List<Integer> peers =
+                    context.members().stream().filter(peer -> peer != liar).toList();
             context.network().send(machine, peers, message.encode());
         }
     }
