@@ -124,7 +124,10 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
   must(header.partition !== 0 || header.group === 0, "a governance batch is not of group 0");
   const signers = new Set(certificate.entries.map((entry) => entry.signer));
   must(signers.size === certificate.entries.length, "a member signs a certificate twice");
-  must(signers.size >= roster.quorum, `a certificate has ${signers.size} signatures, and needs ${roster.quorum}`);
+  const { seats, quorum, lastEpoch } = roster.votersIn(header.group, certificate.leaf.view);
+  must(signers.size >= quorum, `a certificate has ${signers.size} signatures, and needs ${quorum}`);
+  must(Math.max(...signers) < seats, "a signer had no seat in the certificate's view");
+  must(header.epoch <= lastEpoch, "a batch is certified by the smaller quorum of an earlier epoch");
 
   const underLiveKeys = certificate.entries.filter((entry) => {
     const tenures = tenuresSince(roster, header, entry.signer);
@@ -132,7 +135,7 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
   });
   const { anchor, leaf } = certificate;
   const anchorStandsAlone = anchor !== undefined && checkAnchor(roster, header, leaf, anchor);
-  return underLiveKeys.length > roster.faults || anchorStandsAlone;
+  return underLiveKeys.length > roster.present.faults || anchorStandsAlone;
 }
 
 /** Checks the proof of a first header, and tells whether it is conclusive. */

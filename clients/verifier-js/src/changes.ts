@@ -106,8 +106,8 @@ function checkNewKeys(roster: Roster, motion: SeatMotion): void {
     must(!used.has(hex(key)) && !roster.hasUsed(hex(key)), "a change brings back a key that has been used");
     used.add(hex(key));
   };
-  const present = roster.holder(motion.member);
-  const isNewHolder = motion.holder.name !== present.name;
+  const present = motion.member === roster.seats ? undefined : roster.holder(motion.member);
+  const isNewHolder = motion.holder.name !== present?.name;
   if (isNewHolder) {
     const isNameTaken = roster.everyHolder().some((holder) => holder.name === motion.holder.name);
     must(!isNameTaken && !motion.keepsCredentials, "a new member takes over a name or credentials");
@@ -132,9 +132,14 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
   must(motion.epoch === epoch, "a change is for another epoch than its proof");
   must(header.timeMillis <= motion.expiresAtMillis, "a change was enacted after it had expired");
   checkNewKeys(roster, motion);
+  if (motion.member === roster.seats) {
+    must(header.level >= 4 && roster.seats < MOST_MEMBERS, "a seat is added before level 4, or beyond the 31st");
+    const hasANodeIn = (group: number) => motion.nodes.some((node) => node.group === group);
+    must([...roster.foundingGroups.keys()].every(hasANodeIn), "a new seat lacks a node in a founding group");
+  }
 
   const voters = new Set(approvals.map((approval) => approval.member));
-  must(voters.size === approvals.length && voters.size >= roster.quorum, "a change has no quorum of approvals");
+  must(voters.size === approvals.length && voters.size >= roster.present.quorum, "a change has no quorum of approvals");
   for (const { motion: approved, member, signature } of approvals) {
     const vote = signedBytes("vote", roster.exchange, approved, u8(member), u8(1));
     const { name, authorityKey } = roster.holder(member);
@@ -162,15 +167,13 @@ export function applySetting(known: Roster, { neededEpoch: needed, changes, char
     return roster;
   }
   must(charter.group === group && !isFounding, "the charter is not for the file's group, or that group needs none");
-  must(
-    charter.nodes.length === roster.seats && charter.signatures.length === roster.seats,
-    "the charter does not have a node and a signature for each member",
-  );
+  must(charter.signatures.length === charter.nodes.length, "the charter does not have a signature for each node");
   const message = signedBytes("charter", roster.exchange, charter.signed);
   for (let epoch = 0; epoch <= roster.epoch; epoch++) {
     const signed = (signature: Bytes, member: number) =>
       verifyEd25519(roster.holder(member, epoch).authorityKey, message, signature);
-    if (charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes, epoch);
+    const isOfItsSize = charter.nodes.length === roster.generationIn(epoch).seats;
+    if (isOfItsSize && charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes, epoch);
   }
   must(false, "the charter is not signed by all the members");
 }

@@ -20,7 +20,12 @@ export function leaderOf(partition: number, view: bigint, seats: number): number
   return (first + 1 + (((round % others) + (turn - 1) * stride) % others)) % seats;
 }
 
-function offenceOf(first: QuorumProof, second: QuorumProof, link: Header[], seats: number): EvidenceVerdict["offence"] {
+function offenceOf(
+  first: QuorumProof,
+  second: QuorumProof,
+  link: Header[],
+  seats: () => number,
+): EvidenceVerdict["offence"] {
   const [a, b] = [first.leaf, second.leaf];
   const attestations = [first, second].filter((proof) => proof.phase === ATTEST).length;
   must(a.partition === b.partition, "the votes are about different partitions");
@@ -38,7 +43,7 @@ function offenceOf(first: QuorumProof, second: QuorumProof, link: Header[], seat
   must(a.view === b.view, "the votes are of different views");
   if (attestations === 0) return "double-vote";
   must(
-    first.entries.length === 1 && first.entries[0]!.signer === leaderOf(a.partition, a.view, seats),
+    first.entries.length === 1 && first.entries[0]!.signer === leaderOf(a.partition, a.view, seats()),
     "such votes conflict only for the view's leader",
   );
   return "two-proposals";
@@ -59,8 +64,9 @@ export function checkEvidence(afterFirstLine: Bytes, known: Roster): EvidenceVer
       signers.every((signer, i) => signer === second.entries[i]!.signer && signer > (signers[i - 1] ?? -1)),
     "the two proofs do not list the same signers in order",
   );
-  const offence = offenceOf(first, second, link, known.seats);
   const roster = applySetting(known, setting, group);
+  // By any other number of members, a follower could pass for the view's leader.
+  const offence = offenceOf(first, second, link, () => roster.votersIn(group, first.leaf.view).seats);
   const culprits = signers.map((member, i) => {
     const signedFirst = checkEntry(roster, group, first, first.entries[i]!, roster.tenures(group, member));
     const tenure = checkEntry(roster, group, second, second.entries[i]!, [signedFirst]);

@@ -12,7 +12,7 @@ export interface Keys {
   agreement: Bytes;
 }
 
-/** A change of one seat that has been proved. */
+/** A change of one seat that has been proved. If it names the seat after the last, it adds that one. */
 export interface Change {
   member: number;
   holder: Member;
@@ -36,9 +36,24 @@ export interface Tenure {
   isRetired: boolean;
 }
 
+/** The epochs between two changes of the number of members. */
+export interface Generation {
+  seats: number;
+  /** f, the most members that may lie. */
+  faults: number;
+  quorum: number;
+  lastEpoch: number;
+}
+
+function generationOf(seats: number, lastEpoch: number): Generation {
+  const faults = Math.floor((seats - 1) / 3);
+  return { seats, faults, quorum: Math.floor((seats + faults) / 2) + 1, lastEpoch };
+}
+
 /** An exchange's members from the founding up to some epoch. It never changes; `with…` gives another. */
 export class Roster {
   private readonly knownTenures = new Map<string, Tenure[]>();
+  private readonly generations: Generation[] = [];
 
   constructor(
     readonly name: string,
@@ -51,6 +66,11 @@ export class Roster {
     /** Shared with the rosters that follow from this one: the first epoch in which any of them has each key. */
     private readonly usedSince = new Map<string, number>(),
   ) {
+    const seats = () => founders.length + this.generations.length;
+    changes.forEach((change, epochBefore) => {
+      if (change.member === seats()) this.generations.push(generationOf(seats(), epochBefore));
+    });
+    this.generations.push(generationOf(seats(), this.epoch));
     const last = changes.at(-1);
     for (const key of last ? keysOf(last) : this.everyKey()) {
       usedSince.set(key, Math.min(this.epoch, usedSince.get(key) ?? Infinity));
@@ -65,17 +85,28 @@ export class Roster {
     return this.changes.length;
   }
 
+  get present(): Generation {
+    return this.generations.at(-1)!;
+  }
+
   get seats(): number {
-    return this.founders.length;
+    return this.present.seats;
   }
 
-  /** f, the most members that may lie. */
-  get faults(): number {
-    return Math.floor((this.seats - 1) / 3);
+  generationIn(epoch: number): Generation {
+    return this.generations.find((generation) => epoch <= generation.lastEpoch) ?? this.present;
   }
 
-  get quorum(): number {
-    return Math.floor((this.seats + this.faults) / 2) + 1;
+  /** The members who vote in that view of the group. */
+  votersIn(group: number, view: bigint): Generation {
+    const generation = this.generations[Number((view >> 32n) & 0xffn)];
+    must(generation !== undefined, "a view is of more members than the roster has");
+    must(generation.seats >= this.firstNodesOf(group).length, "a view is of fewer members than its group began with");
+    return generation;
+  }
+
+  private firstNodesOf(group: number): Keys[] {
+    return (group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group]) ?? [];
   }
 
   withChange(change: Change): Roster {
@@ -110,14 +141,19 @@ export class Roster {
       .filter((change) => change.member === member)
       .reduce(
         (keys, change) => [change.holder.authorityKey, ...(change.keepsCredentials ? keys : [])],
-        [this.holder(member, 0).authorityKey],
+        this.foundingKeysOf(member),
       );
+  }
+
+  /** None for a seat that was added. */
+  private foundingKeysOf(member: number): Bytes[] {
+    return this.founders.slice(member, member + 1).map((founder) => founder.authorityKey);
   }
 
   /** Whether a change of level 3 or later brought this key in, so that it may sign its member's name into credentials. */
   signsItsName(member: number, issuer: Bytes): boolean {
     const first = this.changes.find((change) => change.member === member && same(change.holder.authorityKey, issuer));
-    return first !== undefined && first.level >= 3 && !same(this.holder(member, 0).authorityKey, issuer);
+    return first !== undefined && first.level >= 3 && !this.foundingKeysOf(member).some((key) => same(key, issuer));
   }
 
   /** An epoch that ended after a recovery may have batches which name lost heights above its end. */
@@ -141,18 +177,21 @@ export class Roster {
   }
 
   private findTenures(group: number, member: number): Tenure[] {
-    const nodes = group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group];
-    const node = nodes?.[member];
-    must(node !== undefined, `the roster has no node of member ${member} in group ${group}`);
-    const owner = this.holder(member, group === this.chartered?.group ? this.chartered.signedIn : 0).name;
-    const tenures: Tenure[] = [{ key: node.signing, owner, first: 0, last: this.epoch, isRetired: false }];
+    const node = this.firstNodesOf(group)[member];
+    const tenures: Tenure[] = [];
+    if (node) {
+      const owner = this.holder(member, group === this.chartered?.group ? this.chartered.signedIn : 0).name;
+      tenures.push({ key: node.signing, owner, first: 0, last: this.epoch, isRetired: false });
+    }
     this.changes.forEach((change, epochBefore) => {
       const key = change.member === member ? change.nodes.get(group)?.signing : undefined;
-      if (key && !same(key, tenures[0]!.key)) {
-        Object.assign(tenures[0]!, { last: epochBefore, isRetired: true });
+      const before = tenures[0];
+      if (key && !(before && same(key, before.key))) {
+        if (before) Object.assign(before, { last: epochBefore, isRetired: true });
         tenures.unshift({ key, owner: change.holder.name, first: epochBefore + 1, last: this.epoch, isRetired: false });
       }
     });
+    must(tenures.length > 0, `the roster has no node of member ${member} in group ${group}`);
     return tenures;
   }
 

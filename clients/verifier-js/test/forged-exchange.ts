@@ -26,7 +26,6 @@ export interface Leaf {
 
 export class ForgedExchange {
   readonly hash: Bytes;
-  readonly quorum: number;
   readonly holders;
   /** By group and member, newest first. The last group is one that needs a charter. */
   readonly nodes;
@@ -35,11 +34,10 @@ export class ForgedExchange {
   readonly holdersIn;
 
   constructor(
-    readonly seats: number,
+    seats: number,
     readonly dice: Dice,
     readonly flaws: Flaws,
   ) {
-    this.quorum = Math.floor((seats + Math.floor((seats - 1) / 3)) / 2) + 1;
     this.holders = upTo(seats).map((member) => ({ name: `m${member}`, authority: Signer.named(`m${member}`) }));
     this.holdersIn = [[...this.holders]];
     this.nodes = upTo(FOUNDING_GROUPS + 1).map((group) =>
@@ -54,6 +52,20 @@ export class ForgedExchange {
 
   get epoch(): number {
     return this.beganAt.length - 1;
+  }
+
+  get seats(): number {
+    return this.holders.length;
+  }
+
+  seatsIn(epoch: number): number {
+    return this.holdersIn[epoch]?.length ?? this.seats;
+  }
+
+  /** Usually one of that epoch's generation. */
+  viewIn(epoch: number): bigint {
+    const generation = this.flaws.small("generation", this.seatsIn(epoch) - this.seatsIn(0), 255);
+    return (BigInt(Math.abs(generation)) << 32n) + BigInt(this.dice.below(30));
   }
 
   private foundingKeys(): Bytes[][] {
@@ -125,11 +137,7 @@ export class ForgedExchange {
       const vote = leafHash(u8(flaws.small("signed phase", phase, 3)), bundle.root, u16(bundle.size), set);
       const envelope = this.path("envelope", () => vote);
       const keys = this.nodes[Math.min(group, FOUNDING_GROUPS)]![signer % this.seats]!;
-      const key = flaws.either(
-        "key of another epoch",
-        keys.find((key) => key.since <= epoch)!,
-        ...keys,
-      );
+      const key = flaws.either("key of another epoch", keys.find((key) => key.since <= epoch) ?? keys[0]!, ...keys);
       const place = [u32(flaws.small("key's epoch", key.since, this.epoch)), u16(flaws.small("signed group", group))];
       const signature = this.sign(key.signer, "envelope", ...place, u8(signer), u16(envelope.size), envelope.root);
       return concat(set, u8(signer), envelope.encoded, signature);
@@ -138,12 +146,15 @@ export class ForgedExchange {
   }
 
   /** Usually a quorum, in rising order. */
-  signers(place: string, count = this.quorum + this.dice.below(2)): number[] {
-    const signers = this.dice.some(this.flaws.small(`number of ${place}`, count, this.quorum - 1), this.seats);
+  signers(place: string, epoch: number, count?: number): number[] {
+    const seats = this.seatsIn(epoch);
+    const quorum = Math.floor((seats + Math.floor((seats - 1) / 3)) / 2) + 1;
+    const usual = count ?? quorum + this.dice.below(2);
+    const signers = this.dice.some(this.flaws.small(`number of ${place}`, usual, quorum - 1), seats);
     const repeated = [...signers.slice(0, -1), signers[0] ?? 0];
     const [doubled, withStranger] = [
       [...signers, signers[0] ?? 0],
-      [...signers, this.seats],
+      [...signers, seats],
     ];
     return this.flaws.either(`list of ${place}`, signers, signers.toReversed(), repeated, doubled, withStranger);
   }

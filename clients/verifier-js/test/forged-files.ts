@@ -50,17 +50,23 @@ function exported(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Byt
 }
 
 function evidence(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Bytes {
-  const { dice, flaws, seats } = exchange;
+  const { dice, flaws } = exchange;
   const phases = [dice.pick([0, 1, 2, 2]), dice.pick([0, 1, 2, 2])] as const;
   log.headers(1);
   const first = { ...log.head, hash: flaws.either<Bytes>("one chain", dice.bytes(32), log.head.hash) };
   const isFork = phases[0] === 2 && phases[1] === 2;
   const link = log.headers(flaws.either("link", isFork ? dice.below(3) : 0, 1, 256, 257));
-  const second = { ...log.head, view: isFork ? BigInt(dice.below(30)) : first.view };
+  const second = { ...log.head, view: isFork ? exchange.viewIn(exchange.epoch) : first.view };
   const isAboutLeader = !isFork && phases.includes(2) && !flaws.at("not the leader");
+  const seats = flaws.either(
+    "leader's roster",
+    exchange.seatsIn(0) + Number(first.view >> 32n),
+    exchange.seats,
+    exchange.seatsIn(0),
+  );
   const signers = isAboutLeader
     ? [leaderOf(log.partition, first.view, seats)]
-    : exchange.signers("culprits", 1 + dice.below(3));
+    : exchange.signers("culprits", exchange.epoch, 1 + dice.below(3));
   const epoch = dice.below(exchange.epoch + 1);
   return concat(
     line("evidence-1"),

@@ -16,6 +16,8 @@ export class ForgedLog {
   head: Leaf;
   private nextOffset: bigint;
   private timeMillis = NOW_MILLIS;
+  /** One of these is each header's. */
+  levels = LEVELS;
 
   constructor(
     private readonly exchange: ForgedExchange,
@@ -27,7 +29,7 @@ export class ForgedLog {
     const start = H(Domain.chainStart, exchange.hash, u32(partition));
     this.head = {
       partition,
-      view: BigInt(exchange.dice.below(30)),
+      view: exchange.viewIn(epoch),
       height,
       hash: height ? exchange.dice.bytes(32) : start,
     };
@@ -47,7 +49,7 @@ export class ForgedLog {
       u32(
         flaws.u32(
           "header's epoch",
-          flaws.either("header's level", dice.pick(LEVELS), 1, 5, 127) * 2 ** 24 + this.epoch,
+          flaws.either("header's level", dice.pick(this.levels), 1, 5, 127) * 2 ** 24 + this.epoch,
         ),
       ),
       u32(partition),
@@ -74,7 +76,8 @@ export class ForgedLog {
     const { flaws, dice } = exchange;
     const app = Signer.named("app");
     const craftedKey = flaws.at("crafted app key") ? app.craftKey(dice) : undefined;
-    const member = flaws.small("app's member", dice.below(exchange.seats), exchange.seats, 31, 255);
+    const seats = exchange.seatsIn(this.epoch);
+    const member = flaws.small("app's member", dice.below(seats), seats, exchange.seats, 31, 255);
     const appId = concat(u8(member), exchange.name("app's name", "desk"), craftedKey ?? app.key, AGREEMENT_KEY);
     const start = concat(
       appId,
@@ -90,7 +93,7 @@ export class ForgedLog {
     const signature = craftedKey
       ? app.craftSignature(dice, signedBytes("request", exchange.hash, u16(request.size), request.root), craftedKey)
       : exchange.sign(app, "request", u16(request.size), request.root);
-    const authorityIn = (epoch: number) => exchange.holdersIn[epoch]![member % exchange.seats]!.authority;
+    const authorityIn = (epoch: number) => exchange.holdersIn[epoch]![member % exchange.seatsIn(epoch)]!.authority;
     const others = [...upTo(exchange.epoch + 1).map(authorityIn), app, Signer.named("m0")];
     const issuer = flaws.either("issuer", authorityIn(this.epoch), ...others);
     const authorship = concat(request.encoded, signature, exchange.sign(issuer, "credential", appId));
@@ -208,7 +211,14 @@ export class ForgedLog {
   certificate(isAnchored: boolean): Bytes {
     const { exchange } = this;
     const phase = exchange.flaws.either("certificate's phase", 2, 0, 1, 4);
-    const votes = exchange.votes(phase, this.head, this.group, exchange.signers("attesters"), this.epoch, isAnchored);
+    const votes = exchange.votes(
+      phase,
+      this.head,
+      this.group,
+      exchange.signers("attesters", this.epoch),
+      this.epoch,
+      isAnchored,
+    );
     return isAnchored ? concat(votes, this.anchor()) : votes;
   }
 
@@ -222,7 +232,7 @@ export class ForgedLog {
       flaws.either("anchor's epoch", exchange.epoch, 0, this.epoch),
       head.height + BigInt(dice.pick([0, 1, 9, 2 ** 40])),
     );
-    later.head.view = flaws.u64("anchor's view", head.view);
+    later.head.view = flaws.u64("anchor's view", later.head.view > head.view ? later.head.view : head.view);
     const index = flaws.u64("history's index", head.height - 1n);
     const size = flaws.u64("history's size", later.head.height);
     const { siblings, root } = exchange.climb(head.hash, index, size);

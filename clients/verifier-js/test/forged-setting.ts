@@ -15,11 +15,12 @@ const ODD_REASONS = ["", "語".repeat(500), "a".repeat(501), "a\n", ...EDGES.map
 function seatChange(exchange: ForgedExchange) {
   const { dice, flaws, holders, nodes } = exchange;
   const epoch = exchange.epoch + 1;
-  const member = dice.below(exchange.seats);
-  const present = holders[member]!;
+  const addsASeat = dice.oneIn(4);
+  const member = addsASeat ? exchange.seats : dice.below(exchange.seats);
+  const present = holders[member] ?? holders[0]!;
   const usedKeys = [
     ...holders.map((it) => it.authority),
-    ...nodes.flatMap((it) => it[member]!.map((key) => key.signer)),
+    ...nodes.flatMap((it) => it[member]?.map((key) => key.signer) ?? []),
   ];
   const newKey = (role: string) =>
     flaws.either(
@@ -29,14 +30,14 @@ function seatChange(exchange: ForgedExchange) {
       Signer.named("m0"),
       ...usedKeys,
     );
-  const isNewHolder = dice.oneIn(3);
+  const isNewHolder = addsASeat || dice.oneIn(3);
   const holder = {
     name: flaws.either("holder", isNewHolder ? `new${epoch}` : present.name, "m0", "m1", "new1", "other"),
     authority: isNewHolder || dice.oneIn(3) ? newKey("authority") : present.authority,
   };
-  const groups = dice.some(dice.pick([0, 1, 2, 3, 3, 3]), FOUNDING_GROUPS + 1);
+  const groups = dice.some(dice.pick(addsASeat ? [2, 3, 3, 3, 3, 3] : [0, 1, 2, 3, 3, 3]), FOUNDING_GROUPS + 1);
   const listed = flaws.either("groups", groups, groups.toReversed(), [0, 0], [...groups, 9]).map((group) => {
-    const now = nodes[group]?.[member]![0]!.signer;
+    const now = nodes[group]?.[member]?.[0]!.signer;
     return { group, signer: now && dice.oneIn(8) ? now : newKey(`group ${group}`) };
   });
   const encoded = concat(
@@ -49,6 +50,7 @@ function seatChange(exchange: ForgedExchange) {
   );
   const apply = (height: bigint) => {
     holders[member] = holder;
+    if (addsASeat) nodes.forEach((group, i) => group.push([{ signer: Signer.named(`node ${i} ${member}`), since: 0 }]));
     for (const { group, signer } of listed) {
       const keys = nodes[group]?.[member];
       if (keys && keys[0]!.signer !== signer) keys.unshift({ signer, since: epoch });
@@ -56,7 +58,7 @@ function seatChange(exchange: ForgedExchange) {
     exchange.beganAt.push(height);
     exchange.holdersIn.push([...holders]);
   };
-  return { encoded, apply };
+  return { encoded, apply, addsASeat };
 }
 
 function epochProof(exchange: ForgedExchange): Bytes {
@@ -71,7 +73,7 @@ function epochProof(exchange: ForgedExchange): Bytes {
     u8(flaws.small("kind of change", 32)),
     change.encoded,
   );
-  const approvals = exchange.signers("approvers").map((member) => {
+  const approvals = exchange.signers("approvers", exchange.epoch).map((member) => {
     const body = concat(flaws.hash("motion", H(Domain.motion, motion)), u8(member), u8(flaws.small("approves", 1)));
     const { authority } = holders[member % exchange.seats]!;
     const signer = flaws.either("approver's key", authority, Signer.named(`m${member}`));
@@ -86,6 +88,7 @@ function epochProof(exchange: ForgedExchange): Bytes {
     flaws.either("enacting epoch", exchange.epoch, 0),
     flaws.either("enacting height", 10n * BigInt(exchange.epoch + 1), 0n, exchange.beganAt.at(-1)! - 1n),
   );
+  if (change.addsASeat) log.levels = [flaws.either("level of a new seat", 4, 3)];
   const batch = log.batch(flaws.either("company", [[enactment]], [[enactment, rest]], [[enactment], [enactment]]));
   const height = log.head.height;
   const proof = concat(
@@ -98,7 +101,8 @@ function epochProof(exchange: ForgedExchange): Bytes {
 }
 
 function charter(exchange: ForgedExchange, group: number, holders: ForgedExchange["holders"]): Bytes {
-  const { flaws, seats } = exchange;
+  const { flaws } = exchange;
+  const seats = holders.length;
   const first = (member: number) => exchange.nodes[FOUNDING_GROUPS]![member]?.at(-1)!.signer ?? Signer.named("extra");
   const nodes = upTo(flaws.small("charter's nodes", seats)).map((member) =>
     exchange.node(flaws.either("charter's key", first(member), first(0), Signer.named("node 0 0"))),

@@ -26,6 +26,7 @@ final class EvidenceVectors extends ProofVector.Maker {
         addForks();
         addVotesOfOneView();
         addOtherKeys();
+        addSeats();
         return vectors;
     }
 
@@ -159,6 +160,44 @@ final class EvidenceVectors extends ProofVector.Maker {
                 "two-keys-of-one-seat",
                 file(later, attested(proofFactory, rival), attested(later, first)),
                 "different keys");
+    }
+
+    private void addSeats() throws InvalidProofException {
+        ProofFactory four = grownTo(4);
+        ProofFactory five = grownTo(5);
+        long view = five.view + 1;
+        int leader = LeaderSchedule.leader(ProofFactory.PARTITION, view, 5);
+        valid("leader-among-five", twoProposals(five, view, leader), four.roster, "'offence':'two-proposals'");
+        int byFour = LeaderSchedule.leader(ProofFactory.PARTITION, view, 4);
+        invalid("follower-that-would-lead-four", twoProposals(five, view, byFour), four.roster, "honest follower");
+        invalid("added-seat-left-out", twoProposals(four, view, byFour), four.roster, "more members");
+        valid(
+                "leader-among-four",
+                twoProposals(five, 5, LeaderSchedule.leader(ProofFactory.PARTITION, 5, 4)),
+                four.roster,
+                "'offence':'two-proposals'");
+        invalid(
+                "follower-that-would-lead-five",
+                twoProposals(five, 5, LeaderSchedule.leader(ProofFactory.PARTITION, 5, 5)),
+                four.roster,
+                "honest follower");
+        valid(
+                "fork-across-an-added-seat",
+                file(five, attested(five, rival), five.votes(Phase.ATTEST, view, first, 3)),
+                four.roster,
+                "'offence':'fork'");
+        valid(
+                "fifth-member",
+                file(five, five.votes(Phase.PREPARE, view, rival, 4), five.votes(Phase.COMMIT, view, first, 4)),
+                four.roster,
+                "'name':'joiner-4','retired':false");
+    }
+
+    private byte[] twoProposals(ProofFactory exchange, long view, int signer) {
+        return file(
+                exchange,
+                exchange.votes(Phase.PREPARE, view, rival, signer),
+                exchange.votes(Phase.ATTEST, view, first, signer));
     }
 
     private static QuorumProof attested(ProofFactory exchange, Batch batch) {

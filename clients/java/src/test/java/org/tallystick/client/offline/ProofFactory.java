@@ -109,6 +109,13 @@ final class ProofFactory {
         return new ProofFactory("harbour", 7);
     }
 
+    /** Of the present members. */
+    int[] quorum() {
+        return roster.members().size() == 7
+                ? QUORUM
+                : IntStream.range(0, roster.generation().quorum()).toArray();
+    }
+
     private List<PrivateKeys> freshKeys(int count) {
         return new ArrayList<>(
                 Stream.generate(() -> PrivateKeys.generate(random)).limit(count).toList());
@@ -148,7 +155,7 @@ final class ProofFactory {
                 index,
                 Catalog.GOVERNANCE_PARTITION,
                 0,
-                authorities.size() == 4 ? new int[] {0, 1, 3} : QUORUM);
+                roster.members().size() == 4 ? new int[] {0, 1, 3} : quorum());
     }
 
     /** By a checkpoint of any partition, which any nodes of any group have certified. */
@@ -161,7 +168,7 @@ final class ProofFactory {
                 empty.head(), signingGroup, roster.epoch(), TIME_MILLIS, governance.height(), checkpoint);
         int ownGroup = group;
         group = signingGroup;
-        QuorumProof votes = votes(Phase.ATTEST, 0, batch, signers);
+        QuorumProof votes = votes(Phase.ATTEST, roster.generation().firstView(0), batch, signers);
         group = ownGroup;
         return new PlacementProof(
                 placements.get(index),
@@ -237,7 +244,7 @@ final class ProofFactory {
 
     Anchor anchor(List<Batch> log, long height, long view) {
         Batch batch = checkpoint(log);
-        var header = new CertifiedHeader(List.of(batch.header()), votes(Phase.ATTEST, view, batch, QUORUM));
+        var header = new CertifiedHeader(List.of(batch.header()), votes(Phase.ATTEST, view, batch, quorum()));
         return new Anchor(
                 InclusionProof.of(
                         height - 1,
@@ -265,7 +272,7 @@ final class ProofFactory {
     }
 
     CertifiedRange certified(Batch... batches) {
-        return new CertifiedRange(List.of(batches), votes(Phase.ATTEST, view, batches[batches.length - 1], QUORUM));
+        return new CertifiedRange(List.of(batches), votes(Phase.ATTEST, view, batches[batches.length - 1], quorum()));
     }
 
     /** For the last record of the first batch. */
@@ -317,6 +324,35 @@ final class ProofFactory {
         governance = link.batch().head();
         authorities.set(member, authority);
         groups.get(0).set(member, node);
+    }
+
+    /** Adds seats one at a time, each with a node in every group. */
+    void growTo(int size) throws InvalidProofException {
+        int ownGroup = group;
+        group = 0;
+        for (int seat = roster.members().size(); seat < size; seat++) {
+            EpochProof link = link(newSeat(), TIME_MILLIS + 1000, quorum());
+            roster = link.extend(roster);
+            governance = link.batch().head();
+            view = roster.generation().firstView(0);
+        }
+        group = ownGroup;
+    }
+
+    /** Its keys are at hand from now on. */
+    SeatChange newSeat() {
+        int seat = roster.members().size();
+        authorities.add(SigningKey.generate(random));
+        groups.forEach(keys -> keys.add(PrivateKeys.generate(random)));
+        return new SeatChange(
+                roster.epoch() + 1,
+                seat,
+                new Member("joiner-" + seat, authorities.get(seat).verifyingKey()),
+                false,
+                IntStream.range(0, groups.size())
+                        .mapToObj(number -> new SeatChange.Node(
+                                number, entryOf(groups.get(number).get(seat))))
+                        .toList());
     }
 
     SeatChange change(int member, Member holder, boolean keepsCredentials, PrivateKeys node) {

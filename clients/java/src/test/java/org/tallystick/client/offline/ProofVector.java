@@ -63,6 +63,13 @@ record ProofVector(String name, byte[] bytes, Roster roster, boolean isValid, St
             return LeafSet.of(supported, 3);
         }
 
+        /** The exchange "four", once it has so many members. */
+        static ProofFactory grownTo(int size) throws InvalidProofException {
+            var exchange = new ProofFactory("four", 4);
+            exchange.growTo(size);
+            return exchange;
+        }
+
         /** The same exchange, after the first so many members have each taken a new node key. */
         static ProofFactory rotated(int members) throws InvalidProofException {
             ProofFactory later = ProofFactory.ofSeven();

@@ -48,6 +48,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.Provenance;
@@ -64,6 +65,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         addCharters();
         addRosterChanges();
         addAnchors();
+        addSeats();
         addPlacements();
         addGroups();
         addCredentials();
@@ -238,6 +240,94 @@ final class ReceiptVectors extends ProofVector.Maker {
                         CraftedSignatures.underBadKey(proofFactory.app.signing(), key, message),
                         proper.issuerSignature()),
                 records);
+    }
+
+    private void addSeats() throws InvalidProofException {
+        ProofFactory four = grownTo(4);
+        ProofFactory five = grownTo(5);
+        ProofFactory ten = grownTo(10);
+        Roster founders = four.roster;
+        ChainHead start = four.genesis(ProofFactory.PARTITION);
+        Batch old = four.batch(start, "Before");
+        Receipt byThree = four.receipt(four.certified(old));
+        valid("three-of-four-at-nine", byThree.encode(), grownTo(9).roster, "'conclusive':true");
+        valid("three-of-four-at-ten", byThree.encode(), ten.roster, "'conclusive':false");
+        QuorumProof anchored = byThree.proof().batch().certificate().with(ten.anchor(List.of(old), 1, ten.view));
+        valid("three-of-four-anchored-at-ten", with(ten, old, anchored), founders, "'conclusive':true");
+        valid(
+                "old-batch-in-a-larger-view",
+                with(five, old, five.certified(old).certificate()),
+                founders,
+                "'conclusive':true");
+
+        Credential newcomers =
+                Credential.issue(five.roster, five.authorities.get(4), new AppId(4, "desk", five.app.publicKeys()));
+        Batch later = five.batch(start, five.slice(newcomers, "After"));
+        QuorumProof withNewcomer = five.votes(Phase.ATTEST, five.view, later, 1, 2, 3, 4);
+        valid("fifth-member", with(five, later, withNewcomer), founders, "'member':'joiner-4'");
+        invalid(
+                "three-of-five",
+                with(five, later, five.votes(Phase.ATTEST, five.view, later, 0, 1, 2)),
+                founders,
+                "too few");
+        invalid(
+                "new-batch-in-a-smaller-view",
+                with(five, later, five.votes(Phase.ATTEST, 0, later, 0, 1, 2, 3)),
+                founders,
+                "before the batch's epoch");
+        invalid(
+                "newcomer-in-a-smaller-view",
+                with(five, old, five.votes(Phase.ATTEST, 0, old, 0, 1, 4)),
+                founders,
+                "not a member");
+        invalid(
+                "view-of-more-members",
+                with(four, old, four.votes(Phase.ATTEST, five.view, old, 0, 1, 2, 3)),
+                founders,
+                "more members");
+        Batch early = four.batch(start, four.slice(newcomers, "Too early"));
+        invalid(
+                "publisher-before-its-seat",
+                with(five, early, four.certified(early).certificate()),
+                founders,
+                "credential");
+
+        SeatChange sixth = five.newSeat();
+        long expiry = ProofFactory.TIME_MILLIS + 1000;
+        invalid(
+                "seat-approved-by-the-old-quorum",
+                with(byThree, null, List.of(five.link(sixth, expiry, 0, 1, 2))),
+                five.roster,
+                "approval of 4");
+        var bare = new SeatChange(2, 5, sixth.holder(), false, List.of());
+        invalid(
+                "seat-without-a-node",
+                with(byThree, null, List.of(five.link(bare, expiry, five.quorum()))),
+                five.roster,
+                "every group");
+
+        ProofFactory chartered = grownTo(4);
+        chartered.addGroup();
+        chartered.growTo(5);
+        Batch inGroup = chartered.batch(start, "Chartered by four");
+        valid(
+                "newcomer-in-an-added-group",
+                with(chartered, inGroup, chartered.votes(Phase.ATTEST, chartered.view, inGroup, 1, 2, 3, 4)),
+                founders,
+                "'group':1");
+        ProofFactory young = grownTo(5);
+        young.addGroup();
+        valid(
+                "group-chartered-by-five",
+                young.receipt(young.certified(young.batch(start, "New"))).encode(),
+                founders,
+                "'group':1");
+        Batch backdated = Batch.after(start, 1, 0, ProofFactory.TIME_MILLIS, 0, List.of(young.slice(0, "Backdated")));
+        invalid(
+                "quorum-from-before-the-charter",
+                with(young, backdated, young.votes(Phase.ATTEST, 0, backdated, 0, 1, 2)),
+                founders,
+                "fewer members");
     }
 
     private void addCharters() {

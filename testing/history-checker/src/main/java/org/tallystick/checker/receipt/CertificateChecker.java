@@ -49,6 +49,10 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
         byte[] leaf = in.since(leafStart);
         require(roster.allowsEpochOf(header) && !keys.isEmpty(), "the batch is of another epoch or group");
 
+        int voters = roster.votersIn(view);
+        require(
+                voters <= roster.members() && voters >= keys.size() && voters >= roster.membersIn(header.epoch()),
+                "the view is of another number of members");
         TreePath inBundle = TreePath.read(in);
         require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
         byte[] bundleRoot = inBundle.rootAbove(
@@ -66,25 +70,23 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
                     .u8(leftOut.length)
                     .raw(leftOut);
             int signer = in.u8();
-            require(signer < roster.members(), "a signer is not in the roster");
-            presentKeys += checkEndorsement(in, header, signer, keys.get(signer), vote.bytes())
-                            .isRetired()
-                    ? 0
-                    : 1;
+            require(signer < voters, "a signer is not in the roster");
+            presentKeys +=
+                    checkEndorsement(in, header, signer, keys, vote.bytes()).isRetired() ? 0 : 1;
             require(signers.add(signer), "a member is counted twice");
         }
-        require(signers.size() >= roster.quorum(), "too few members attested");
-        return new Checked(view, presentKeys > roster.maxFaulty());
+        require(signers.size() >= RosterKeys.quorum(voters), "too few members attested");
+        return new Checked(view, presentKeys > RosterKeys.maxFaulty(roster.members()));
     }
 
     /** Returns the key that signed. */
     private RosterKeys.NodeKey checkEndorsement(
-            WireInput in, ReceiptHeader header, int signer, byte[] firstKey, byte[] vote)
+            WireInput in, ReceiptHeader header, int signer, List<byte[]> firstKeys, byte[] vote)
             throws InvalidReceiptException {
         TreePath inEnvelope = TreePath.read(in);
         require(inEnvelope.size() <= MAX_STATEMENTS, "an envelope is too large");
         byte[] signature = in.signature();
-        for (RosterKeys.NodeKey key : roster.nodeKeys(header.group(), signer, firstKey)) {
+        for (RosterKeys.NodeKey key : roster.nodeKeys(header.group(), signer, firstKeys)) {
             WireOutput signed = WireOutput.signedFor("envelope", roster.exchange())
                     .u32(key.fromEpoch())
                     .u16(header.group())

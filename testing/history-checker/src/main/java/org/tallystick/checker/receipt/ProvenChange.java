@@ -53,7 +53,9 @@ record ProvenChange(
                 enactment.u32() == 1 && enactment.u8() == CHANGE_SEAT && enactment.u32() == epoch,
                 "a motion is not for this change alone");
         int member = enactment.u8();
-        require(member < roster.members(), "a change is for no seat");
+        require(
+                member < roster.members() || (member == roster.members() && header.level() >= 4),
+                "a change is for no seat");
         var holder = new RosterKeys.Holder(
                 new String(enactment.raw(enactment.u16()), StandardCharsets.UTF_8), enactment.hash());
         boolean keepsCredentials = enactment.bool();
@@ -104,7 +106,7 @@ record ProvenChange(
                     signatures.verify(roster.holder(member, roster.epoch()).authority(), vote, in.signature()),
                     "an approval's signature is wrong");
         }
-        require(approvers.size() >= roster.quorum(), "too few members approved a change");
+        require(approvers.size() >= RosterKeys.quorum(roster.members()), "too few members approved a change");
         require(in.remaining() == 0, "bytes are left over in an enactment");
     }
 }

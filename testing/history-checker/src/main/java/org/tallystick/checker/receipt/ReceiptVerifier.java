@@ -74,7 +74,6 @@ public final class ReceiptVerifier {
 
         int sliceStart = in.position();
         int member = in.u8();
-        require(member < roster.members(), "the publisher's member is not in the roster");
         String app = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
@@ -100,6 +99,7 @@ public final class ReceiptVerifier {
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
         ReceiptHeader header = certificates.readCertifiedHeader(in, added);
+        require(member < roster.membersIn(header.epoch()), "the publisher's member is not in the roster");
         require(
                 isIssued(roster, member, header.epoch(), credential, issued),
                 "the publisher's credential is not from its member");
@@ -175,22 +175,24 @@ public final class ReceiptVerifier {
         int start = in.position();
         int group = in.u16();
         require(group >= roster.groups().size(), "the charter is for a founding group");
-        require(in.u32() == roster.members(), "the charter lacks a node for each member");
+        int members = in.u32();
+        require(members <= roster.members(), "the charter has more nodes than there are members");
         var keys = new ArrayList<byte[]>();
-        while (keys.size() < roster.members()) {
+        while (keys.size() < members) {
             keys.add(in.signingKeyOfNode());
         }
         byte[] signed = WireOutput.signedFor("charter", roster.exchange())
                 .raw(in.since(start))
                 .bytes();
-        require(in.u32() == roster.members(), "the charter lacks a signature for each member");
+        require(in.u32() == members, "the charter lacks a signature for each member");
         var signatures = new ArrayList<byte[]>();
-        while (signatures.size() < roster.members()) {
+        while (signatures.size() < members) {
             signatures.add(in.signature());
         }
-        IntPredicate isSignedIn = epoch -> IntStream.range(0, roster.members())
-                .allMatch(member -> signatureChecker.verify(
-                        roster.holder(member, epoch).authority(), signed, signatures.get(member)));
+        IntPredicate isSignedIn = epoch -> roster.membersIn(epoch) == members
+                && IntStream.range(0, members)
+                        .allMatch(member -> signatureChecker.verify(
+                                roster.holder(member, epoch).authority(), signed, signatures.get(member)));
         require(IntStream.rangeClosed(0, roster.epoch()).anyMatch(isSignedIn), "a signature of the charter is wrong");
         return Map.of(group, keys);
     }

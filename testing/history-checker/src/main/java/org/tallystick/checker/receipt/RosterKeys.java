@@ -69,15 +69,28 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
     }
 
     int members() {
-        return founders.size();
+        return membersIn(epoch());
     }
 
-    int maxFaulty() {
-        return (members() - 1) / 3;
+    /** A change that names the seat after the last adds it. */
+    int membersIn(int epoch) {
+        return changes.stream()
+                .limit(epoch)
+                .mapToInt(change -> change.member() + 1)
+                .reduce(founders.size(), Math::max);
     }
 
-    int quorum() {
-        return (members() + maxFaulty()) / 2 + 1;
+    /** Bits 32 to 39 of a view count the seats that were added before it. */
+    int votersIn(long view) {
+        return founders.size() + (int) (view >>> 32 & 0xff);
+    }
+
+    static int maxFaulty(int members) {
+        return (members - 1) / 3;
+    }
+
+    static int quorum(int members) {
+        return (members + maxFaulty(members)) / 2 + 1;
     }
 
     /** A batch is of the last epoch that had begun at its governance height, unless a recovery may have lost that height. */
@@ -96,7 +109,7 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
 
     /** The authority keys whose credentials count for this seat. */
     List<byte[]> issuers(int member, int epoch) {
-        var issuers = new ArrayList<>(List.of(founders.get(member).authority()));
+        var issuers = new ArrayList<>(foundingKeysOf(member));
         for (ProvenChange change : changesOf(member, epoch)) {
             if (!change.keepsCredentials()) {
                 issuers.clear();
@@ -111,18 +124,28 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
         for (ProvenChange change : changesOf(member, epoch())) {
             if (Arrays.equals(change.holder().authority(), issuer)) {
                 return change.level() >= 3
-                        && !Arrays.equals(founders.get(member).authority(), issuer);
+                        && foundingKeysOf(member).stream().noneMatch(key -> Arrays.equals(key, issuer));
             }
         }
         return false;
     }
 
+    /** None for a seat that was added. */
+    private List<byte[]> foundingKeysOf(int member) {
+        return founders.stream().skip(member).limit(1).map(Holder::authority).toList();
+    }
+
     /** Every signing key that a node has had, oldest first. */
-    List<NodeKey> nodeKeys(int group, int member, byte[] firstKey) {
-        var keys = new ArrayList<>(List.of(new NodeKey(firstKey, 0, Integer.MAX_VALUE)));
+    List<NodeKey> nodeKeys(int group, int member, List<byte[]> firstKeys) {
+        var keys = new ArrayList<NodeKey>();
+        if (member < firstKeys.size()) {
+            keys.add(new NodeKey(firstKeys.get(member), 0, Integer.MAX_VALUE));
+        }
         for (ProvenChange change : changesOf(member, epoch())) {
             byte[] next = change.nodeKeys().get(group);
-            if (next != null && !Arrays.equals(next, keys.getLast().key())) {
+            if (next != null && keys.isEmpty()) {
+                keys.add(new NodeKey(next, change.epoch(), Integer.MAX_VALUE));
+            } else if (next != null && !Arrays.equals(next, keys.getLast().key())) {
                 NodeKey retired = keys.removeLast();
                 keys.add(new NodeKey(retired.key(), retired.fromEpoch(), change.epoch() - 1));
                 keys.add(new NodeKey(next, change.epoch(), Integer.MAX_VALUE));

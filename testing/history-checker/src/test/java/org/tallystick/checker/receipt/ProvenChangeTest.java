@@ -57,6 +57,30 @@ class ProvenChangeTest {
         assertThatThrownBy(() -> verifierOfEpoch(0).verify(receipt(name))).hasMessageContaining(why);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "fifth-member, joiner-4",
+        "old-batch-in-a-larger-view, customs",
+        "newcomer-in-an-added-group, customs",
+        "group-chartered-by-five, customs"
+    })
+    void aReceiptOfAGrownExchangeIsProvenFromItsFourFounders(String name, String member) throws Exception {
+        assertThat(verifierOf("four-0").verify(receipt(name)).member()).isEqualTo(member);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "three-of-five, too few members attested",
+        "new-batch-in-a-smaller-view, another number of members",
+        "view-of-more-members, another number of members",
+        "quorum-from-before-the-charter, another number of members",
+        "newcomer-in-a-smaller-view, a signer is not in the roster",
+        "publisher-before-its-seat, member is not in the roster"
+    })
+    void aReceiptIsJudgedByTheMembersOfItsOwnView(String name, String why) {
+        assertThatThrownBy(() -> verifierOf("four-0").verify(receipt(name))).hasMessageContaining(why);
+    }
+
     @Test
     void changingAnyByteSpoilsAReceiptWithChanges() throws IOException {
         ReceiptVerifier verifier = verifierOfEpoch(0);
@@ -70,7 +94,11 @@ class ProvenChangeTest {
     }
 
     private static ReceiptVerifier verifierOfEpoch(int epoch) throws IOException {
-        return new ReceiptVerifier(VECTORS.resolve("roster-harbour-" + epoch + ".json"));
+        return verifierOf("harbour-" + epoch);
+    }
+
+    private static ReceiptVerifier verifierOf(String roster) throws IOException {
+        return new ReceiptVerifier(VECTORS.resolve("roster-" + roster + ".json"));
     }
 
     private static byte[] receipt(String name) throws IOException {
