@@ -34,6 +34,22 @@ final class ExchangeStatus {
         return new GroupHealth(roster.group(group), answersOf(nodesOf(group)));
     }
 
+    /** A sentence on how many more members may fail or lie, after a space. It is empty if the group is halted. */
+    String faultsBorneBy(int group) {
+        GroupHealth health = healthOf(group);
+        if (!health.isCertifying()) {
+            return "";
+        }
+        long spare = health.answers().stream().filter(health::countsOn).count()
+                - health.group().quorum();
+        int liars = new RosterProgress(roster, nodesOf(group)).liarsBorneBy(group);
+        long borne = Math.min(spare, liars);
+        return " It bears " + (borne == 0 ? "no further fault" : SafeText.count(borne, "further fault"))
+                + (borne < Math.min(spare, health.group().maxFaulty())
+                        ? " until `tally roster status` succeeds."
+                        : ".");
+    }
+
     boolean allCertifyWithin(long millis) {
         return IntStream.range(0, roster.groups().size())
                 .allMatch(group -> healthOf(group).isCertifyingWithin(millis));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.GovernanceAudit;
+import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -94,19 +96,26 @@ final class ProposalCommand {
     void submit(@Parameters(paramLabel = "FILE") Path file, @Mixin GovernanceOptions governance) throws IOException {
         byte[] signed = Files.readAllBytes(file);
         Function<Governance, CompletableFuture<Decision>> submit;
+        Function<Catalog, Optional<Motion>> approved;
         try {
             if (MotionVote.isTypeOf(signed)) {
                 MotionVote vote = ByteReader.decode(signed, MotionVote::read);
                 submit = online -> online.submit(vote);
+                approved = catalog -> catalog.decisions()
+                        .on(vote.motion())
+                        .filter(_ -> vote.approves())
+                        .map(Decision::motion);
             } else {
                 OpenMotion proposal = ByteReader.decode(signed, OpenMotion::read);
                 submit = online -> online.submit(proposal);
+                approved = _ -> Optional.of(proposal.motion());
             }
         } catch (MalformedException e) {
             throw new CommandException(
                     file + " holds no signed proposal or vote (" + e.getMessage() + "), so nothing was sent.");
         }
         try (GovernanceSource source = governance.open()) {
+            source.query(approved).value().ifPresent(motion -> SigningOptions.checkIfANewSeat(motion, source, false));
             SigningOptions.report(submit.apply(source.online()).join(), source);
         }
     }

@@ -181,6 +181,15 @@ final class ProposeCommand {
         proposal.propose((catalog, _) -> SeatChangeBuilder.member(catalog.roster(), leaving, successor));
     }
 
+    @Command(description = "Admit one more member, in a new seat. It takes a quorum, and then `tally roster enact`.")
+    void seat(
+            @Parameters(paramLabel = "MEMBER_FILE", description = "The newcomer's, from `tally roster member`.")
+                    Path file,
+            @Mixin ProposalOptions proposal) {
+        MemberFile newcomer = MemberFile.read(file);
+        proposal.propose((catalog, _) -> SeatChangeBuilder.seat(catalog.roster(), newcomer));
+    }
+
     @Command(description = "Change an agreed limit. It takes a quorum.")
     void limit(
             @Parameters(index = "0", paramLabel = "LIMIT", description = "As in `tally limit list`.") String name,

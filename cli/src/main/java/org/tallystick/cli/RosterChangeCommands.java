@@ -13,6 +13,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
@@ -61,11 +62,18 @@ final class RosterChangeCommands {
                 Enactment enactment = GovernanceSource.valueOf(
                         client.governance().read(this::enactmentIn).join());
                 SeatChange change = enactment.change();
-                if (!overlaps && client.roster().epoch() < change.epoch()) {
+                if (change.addsASeatTo(client.roster())) {
+                    GrowthChecks.refuseOverlap(overlaps);
+                    new GrowthChecks(client, change).beforeEnacting();
+                } else if (!overlaps && client.roster().epoch() < change.epoch()) {
                     RosterProgress.ask(client).requireComplete();
                 }
                 awaitEpoch(client, enactment);
-                System.out.println("Epoch " + change.epoch() + " has begun, with the change to the seat of "
+                Generation generation = client.roster().seatHistory().generationIn(change.epoch());
+                System.out.println("Epoch " + change.epoch() + " has begun, with "
+                        + (generation.firstEpoch() == change.epoch()
+                                ? generation.size() + " members and a new seat for "
+                                : "the change to the seat of ")
                         + change.holder().name()
                         + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"
                         + " and `tally roster status` shows when the change is complete.");

@@ -6,9 +6,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.monitor.GroupHealth;
 
 /** How far the nodes say that they have come with the roster's last change. */
 record RosterProgress(Roster roster, List<MemberStatus> nodes) {
@@ -65,19 +67,60 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                 && counter(node, "roster.partitions-awaiting-rekey") == 0;
     }
 
-    private static long counter(MemberStatus node, String name) {
+    Stream<MemberStatus> nodesOf(int group) {
+        return nodes.stream().filter(node -> node.group() == group);
+    }
+
+    /** Those that can vote, and have nothing left of the last change. */
+    long votersIn(int group) {
+        var health = new GroupHealth(
+                roster.group(group), ExchangeStatus.answersOf(nodesOf(group).toList()));
+        return nodesOf(group)
+                .filter(node -> node.status() != null && health.countsOn(node.status()))
+                .filter(node -> counter(node, "recovery.awaited") <= 0 && (roster.epoch() == 0 || isDone(node)))
+                .count();
+    }
+
+    boolean hasACandidateCaughtUpIn(int group) {
+        return nodesOf(group)
+                        .filter(node -> counter(node, "roster.candidate-caught-up") > 0)
+                        .count()
+                >= roster.generation().quorum();
+    }
+
+    /**
+     * How many liars the group's log is safe against. The members of today may be enough to forge a lock of the generation before, and
+     * a node believes such a lock until it is done. So of a larger f, each such node takes one.
+     */
+    int liarsBorneBy(int group) {
+        Generation present = roster.generation();
+        if (present.number() == 0) {
+            return present.maxFaulty();
+        }
+        int before = roster.seatHistory().generationIn(present.firstEpoch() - 1).maxFaulty();
+        return (int) Math.max(
+                before,
+                present.maxFaulty()
+                        - nodesOf(group).filter(node -> !isDone(node)).count());
+    }
+
+    static long counter(MemberStatus node, String name) {
         NodeStatus status = node.status();
         return status == null ? -1 : status.counters().getOrDefault(name, -1L);
     }
 
     /** The next change waits only for a quorum of each group, so that a dead machine can be replaced. */
-    void requireComplete() {
+    void requireFinished(String remedy) {
         if (!unfinishedGroups().isEmpty()) {
             throw new CommandException("Nothing was done, because the change that began epoch " + roster.epoch()
                     + " is not complete in group " + unfinishedGroups().getFirst()
-                    + ", and two at once are not safe. `tally roster status --wait 60` waits for it. If it cannot complete"
-                    + " without this change, pass --overlap.");
+                    + ", and two at once are not safe. " + remedy);
         }
+    }
+
+    void requireComplete() {
+        requireFinished(
+                "`tally roster status --wait 60` waits for it. If it cannot complete without this change, pass --overlap.");
         IntStream.range(0, roster.groups().size())
                 .filter(this::hasNoSignatureToSpare)
                 .findFirst()
@@ -119,16 +162,30 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         }
         table.print();
         System.out.println("\nThe roster is in epoch " + roster.epoch() + ". " + verdict());
+        List<Integer> joined = IntStream.range(0, roster.groups().size())
+                .filter(this::hasACandidateCaughtUpIn)
+                .boxed()
+                .toList();
+        if (!joined.isEmpty()) {
+            System.out.println("The next newcomer has caught up in "
+                    + (joined.size() == roster.groups().size()
+                            ? "every group, so its seat can be enacted."
+                            : "group " + StatusTables.rangesOf(joined) + ", but not in the others."));
+        }
     }
 
     private String verdict() {
         if (roster.epoch() == 0) {
             return "It has never changed.";
         }
+        Generation present = roster.generation();
+        boolean addedASeat = present.firstEpoch() == roster.epoch();
         if (isComplete()) {
             return "That change is complete"
                     + (nodes.stream().allMatch(this::isDone) ? " on every node." : ".")
-                    + " The node keys that it retired count for nothing from now on.";
+                    + (addedASeat
+                            ? " Of the " + present.size() + " members, " + present.maxFaulty() + " may fail or lie."
+                            : " The node keys that it retired count for nothing from now on.");
         }
         String awaited = Stream.concat(
                         unfinishedGroups().stream().map(group -> "a quorum of group " + group),
@@ -136,6 +193,9 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                                 .map(node -> roster.memberName(node.member()) + " in group " + node.group()))
                 .collect(Collectors.joining(", "));
         return "That change is NOT complete yet." + (unfinishedGroups().isEmpty() ? "" : " Approve no other.")
-                + " It awaits " + awaited + ". Until then a retired key still counts as its seat, so keep it secret.";
+                + " It awaits " + awaited
+                + (addedASeat
+                        ? ". `tally status` says how many faults each group bears meanwhile."
+                        : ". Until then a retired key still counts as its seat, so keep it secret.");
     }
 }

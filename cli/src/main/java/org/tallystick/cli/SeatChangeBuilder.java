@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.MemberFile;
@@ -55,8 +56,26 @@ final class SeatChangeBuilder {
         return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes(), null));
     }
 
+    static List<Change> seat(Roster roster, MemberFile newcomer) {
+        if (newcomer.nodes().size() != roster.groups().size()) {
+            throw new CommandException(
+                    "Nothing was proposed, because " + newcomer.member().name() + " lists "
+                            + SafeText.count(newcomer.nodes().size(), "node") + ", and the exchange has "
+                            + SafeText.count(roster.groups().size(), "group")
+                            + ". It must give `tally roster member` one node for each group, in their order.");
+        }
+        return change(roster, roster.members().size(), newcomer.member(), false, byGroup(newcomer.nodes(), null));
+    }
+
     static boolean isAskedBy(Motion motion) {
         return motion.changes().getFirst() instanceof ChangeSeat;
+    }
+
+    /** Empty unless the motion would add the next seat to that roster. */
+    static Optional<SeatChange> newSeatIn(Motion motion, Roster roster) {
+        return motion.changes().getFirst() instanceof ChangeSeat(SeatChange change) && change.addsASeatTo(roster)
+                ? Optional.of(change)
+                : Optional.empty();
     }
 
     private static List<Change> change(

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.roster.SeatChange;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -116,7 +118,7 @@ final class SigningOptions {
                         + ". Upgrade your nodes first, and then use the new release's `tally`.");
             }
         }
-        if (!SeatChangeBuilder.isAskedBy(motion) || overlaps) {
+        if (checkIfANewSeat(motion, source, overlaps) || !SeatChangeBuilder.isAskedBy(motion) || overlaps) {
             return;
         }
         if (source instanceof GovernanceSource.Online(TallyClient client)) {
@@ -125,6 +127,25 @@ final class SigningOptions {
             System.err.println(
                     "Submit this only once `tally roster status` says that the roster's last change is complete.");
         }
+    }
+
+    /** Returns whether it is one. What is signed without a network is checked when it is submitted. */
+    static boolean checkIfANewSeat(Motion motion, GovernanceSource source, boolean overlaps) {
+        if (!SeatChangeBuilder.isAskedBy(motion)) {
+            return false;
+        }
+        Optional<SeatChange> seat = source.query(catalog -> SeatChangeBuilder.newSeatIn(motion, catalog.roster()))
+                .value();
+        if (seat.isPresent()) {
+            GrowthChecks.refuseOverlap(overlaps);
+            if (source instanceof GovernanceSource.Online(TallyClient client)) {
+                new GrowthChecks(client, seat.get()).beforeApproving();
+            } else {
+                System.err.println(
+                        "Submit this yourself. `tally proposal submit` checks that the exchange is ready to grow.");
+            }
+        }
+        return seat.isPresent();
     }
 
     private void deliver(

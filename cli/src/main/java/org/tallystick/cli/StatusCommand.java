@@ -128,6 +128,7 @@ final class StatusCommand implements Callable<Integer> {
             notes.add(
                     group,
                     health.describe()
+                            + exchange.faultsBorneBy(group)
                             + health.advice().map(advice -> " " + advice).orElse(""));
             for (int member : health.membersWithFullShares()) {
                 isOwnShareFull |= member == ownSeat;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -22,7 +23,6 @@ import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /** What {@code tally topic describe} finds out. Offsets and sizes are certified, and leaders are the word of f + 1 nodes. */
@@ -184,8 +184,8 @@ final class TopicDescription {
                 .sorted(Comparator.reverseOrder())
                 .skip(roster.group(group).maxFaulty())
                 .findFirst()
-                .map(view -> roster.memberName(
-                        LeaderSchedule.leader(partition, view, roster.members().size())))
+                .flatMap(view -> Optional.ofNullable(roster.seatHistory().generationOfView(view))
+                        .map(generation -> roster.memberName(generation.leader(partition, view))))
                 .orElse(null);
     }
 }

@@ -41,6 +41,11 @@ public final class ExchangeFolder {
         return new ExchangeFolder(path, RosterFile.read(path.resolve(ROSTER)));
     }
 
+    /** The same folder, for a node that knows of more members than its roster file does. */
+    public ExchangeFolder with(Roster later) {
+        return new ExchangeFolder(path, later);
+    }
+
     public Path path() {
         return path;
     }

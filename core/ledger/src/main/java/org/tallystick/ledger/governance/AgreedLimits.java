@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
 
@@ -16,18 +17,24 @@ public final class AgreedLimits {
     private final Map<String, Map<String, Long>> appBytes = new HashMap<>();
     private final Map<String, AppSet> creators = new HashMap<>();
 
-    private final Roster founding;
+    private final Supplier<Roster> roster;
 
-    AgreedLimits(Roster founding) {
-        this.founding = founding;
+    AgreedLimits(Supplier<Roster> roster) {
+        this.roster = roster;
     }
 
     /** @param member empty for the value that holds for those without one of their own */
     public long limit(Limit limit, String member) {
+        return limitAmong(roster.get().members().size(), limit, member);
+    }
+
+    /** What it would be with so many members. That matters only where no quorum has set it. */
+    public long limitAmong(int members, Limit limit, String member) {
         Long own = limits.getOrDefault(member, Map.of()).get(limit);
         return own != null
                 ? own
-                : limits.getOrDefault("", Map.of()).getOrDefault(limit, FoundingLimits.of(limit, founding));
+                : limits.getOrDefault("", Map.of())
+                        .getOrDefault(limit, FoundingLimits.of(limit, roster.get(), members));
     }
 
     /** In bytes a second. A member can only lower the agreed limit. */

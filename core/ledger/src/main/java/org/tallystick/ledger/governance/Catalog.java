@@ -70,7 +70,7 @@ public final class Catalog implements EndedRows.Decisions {
 
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
-        agreedLimits = new AgreedLimits(this.roster);
+        agreedLimits = new AgreedLimits(this::roster);
         keys = new KeyRegistry(this, this.roster);
         topicTable.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);

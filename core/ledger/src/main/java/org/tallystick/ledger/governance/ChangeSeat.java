@@ -1,7 +1,9 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.roster.SeatHistory;
 
 /**
  * Asks for the roster's next epoch. It is alone in its motion, and passing that changes nothing yet: an {@link Enactment}
@@ -52,7 +55,7 @@ public record ChangeSeat(SeatChange change) implements Change {
         return objection != null
                 ? ChangeEffect.impossible(objection)
                 : ChangeEffect.of(
-                        null, change.addsASeatTo(roster) ? newSeatIn(roster) : differencesFrom(roster), () -> {});
+                        null, change.addsASeatTo(roster) ? newSeatIn(catalog) : differencesFrom(roster), () -> {});
     }
 
     private @Nullable String objectionIn(Roster roster) {
@@ -83,7 +86,8 @@ public record ChangeSeat(SeatChange change) implements Change {
                 : null;
     }
 
-    private List<Difference> newSeatIn(Roster roster) {
+    private List<Difference> newSeatIn(Catalog catalog) {
+        Roster roster = catalog.roster();
         Generation before = roster.generation();
         Generation after = before.grownIn(change.epoch());
         String name = change.holder().name();
@@ -95,7 +99,43 @@ public record ChangeSeat(SeatChange change) implements Change {
         add(lines, "the holder of seat " + change.member(), NONE, name);
         add(lines, "the authority key of " + name, NONE, change.holder().authority());
         change.nodes().forEach(node -> addNode(lines, null, node));
+        for (Limit limit : Limit.values()) {
+            add(
+                    lines,
+                    "limit " + limit.label() + " for all members",
+                    limit.describe(catalog.rules().limit(limit, "")),
+                    limit.describe(catalog.rules().limitAmong(after.size(), limit, "")));
+        }
+        if (after.maxFaulty() > before.maxFaulty()) {
+            lastEpochWithProofsByAtMost(after.maxFaulty(), roster.seatHistory())
+                    .ifPresent(
+                            epoch -> add(
+                                    lines,
+                                    "receipts and exports from before epoch " + (epoch + 1)
+                                            + " that have no later anchor",
+                                    "valid",
+                                    "valid, but not conclusive unless more than " + after.maxFaulty()
+                                            + " of their signers' keys are in use."
+                                            + " `tally anchor` mends that after the change, for as long as their messages are retained"));
+        }
         return lines;
+    }
+
+    /** So many liars could have made such a proof. Any change that lists a node is taken to retire a key that has signed. */
+    private static OptionalInt lastEpochWithProofsByAtMost(int signers, SeatHistory history) {
+        var changedSince = new BitSet();
+        for (int epoch = history.epoch(); epoch >= 0; epoch--) {
+            Generation then = history.generationIn(epoch);
+            if (then.quorum() - changedSince.get(0, then.size()).cardinality() <= signers) {
+                return OptionalInt.of(epoch);
+            }
+            SeatChange began =
+                    epoch == 0 ? null : history.amendments().get(epoch - 1).change();
+            if (began != null && !began.nodes().isEmpty()) {
+                changedSince.set(began.member());
+            }
+        }
+        return OptionalInt.empty();
     }
 
     private List<Difference> differencesFrom(Roster roster) {

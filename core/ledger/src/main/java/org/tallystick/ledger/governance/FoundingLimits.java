@@ -3,7 +3,7 @@ package org.tallystick.ledger.governance;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Roster;
 
-/** The limits that hold until a quorum changes them. All the members' shares together fit the disk that the roster states (P9). */
+/** The limits that hold until a quorum changes them. All the members' shares together fit the disk that the roster states (P9), so they shrink as seats are added. */
 public final class FoundingLimits {
     private static final long GIB = 1024L * Limits.MIB;
 
@@ -19,10 +19,13 @@ public final class FoundingLimits {
     private FoundingLimits() {}
 
     public static long of(Limit limit, Roster roster) {
+        return of(limit, roster, roster.members().size());
+    }
+
+    static long of(Limit limit, Roster roster, int members) {
         if (roster.diskGib() == Roster.NO_DISK_STATED) {
             return limit.atFounding();
         }
-        int members = roster.members().size();
         // History takes about 1.2 times its charge on a disk. A liar can make that twice with tiny messages, and twice
         // again by letting its files expire unevenly. Fewer than a third lie, so the mean is about twice.
         long shareMib = (roster.diskGib() * GIB - NODE_OVERHEAD_BYTES) / 2 / members / Limits.MIB;

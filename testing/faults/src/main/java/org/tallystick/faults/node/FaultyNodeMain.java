@@ -24,7 +24,7 @@ public final class FaultyNodeMain {
         ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
         List<Double> rttMillis =
                 Arrays.stream(args).skip(3).map(Double::valueOf).toList();
-        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder, Long.parseLong(args[2]), rttMillis));
+        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder.with(config.seat().roster()), Long.parseLong(args[2]), rttMillis));
     }
 
     public static Path switchesFile(ExchangeFolder folder, int member, int group) {

@@ -1,0 +1,142 @@
+package org.tallystick.cli;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Generation;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+
+/**
+ * Refuses a new seat that would stop a group or a member's publishers. No log can fork for want of these checks, so they go by what
+ * the nodes say. It takes more than f nodes to refuse, or a liar could keep the exchange from ever growing.
+ */
+final class GrowthChecks {
+    /** A newcomer fetches so much within seconds, so it may begin after its seat does. */
+    private static final long LITTLE_HISTORY_BYTES = 1024L * Limits.MIB;
+
+    private final RosterProgress progress;
+    private final Roster roster;
+    private final Generation before;
+    private final Generation after;
+    private final String newcomer;
+
+    /** By seat, its share of a disk among more members. It is unlimited where that is no less than now. */
+    private final List<Long> smallerShares;
+
+    GrowthChecks(TallyClient client, SeatChange change) {
+        progress = RosterProgress.ask(client);
+        roster = progress.roster();
+        before = roster.generation();
+        after = before.grownIn(change.epoch());
+        newcomer = change.holder().name();
+        smallerShares = client.governance().read(this::smallerSharesIn).join().value();
+    }
+
+    static void refuseOverlap(boolean overlaps) {
+        if (overlaps) {
+            throw refusal("a seat cannot be added with --overlap: a partition that has not finished the last change"
+                    + " would halt. Wait for `tally roster status --wait 600`, and leave that option out.");
+        }
+    }
+
+    private List<Long> smallerSharesIn(Catalog catalog) {
+        return roster.memberNames().stream()
+                .map(member -> {
+                    long share = catalog.rules().limitAmong(after.size(), Limit.RETAINED_BYTES, member);
+                    return share < catalog.rules().limit(Limit.RETAINED_BYTES, member) ? share : Long.MAX_VALUE;
+                })
+                .toList();
+    }
+
+    void beforeApproving() {
+        progress.requireFinished("Wait for `tally roster status --wait 600`, and try again.");
+        IntStream.range(0, roster.groups().size()).forEach(group -> {
+            requireVoters(group, after.quorum() - 1, "See to the others with `tally status`, and try again.");
+            requireRecoverySigners(group);
+            requireRoomInShares(group);
+        });
+    }
+
+    void beforeEnacting() {
+        beforeApproving();
+        String join = "Start the nodes of " + newcomer
+                + " with \"joining\": true in their node.json, and try again once they have caught up. `tally roster status` shows that.";
+        IntStream.range(0, roster.groups().size())
+                .filter(group -> !progress.hasACandidateCaughtUpIn(group))
+                .forEach(group -> {
+                    long history = vouched(group, this::usedBytes);
+                    if (history > LITTLE_HISTORY_BYTES) {
+                        throw refusal(newcomer + " has yet to fetch the " + Limit.RETAINED_BYTES.describe(history)
+                                + " that group " + group + " holds, and would count as a failed member meanwhile. "
+                                + join);
+                    }
+                    requireVoters(group, after.quorum(), join);
+                });
+    }
+
+    private void requireVoters(int group, int needed, String remedy) {
+        long voters = progress.votersIn(group);
+        if (voters < needed) {
+            throw refusal("group " + group + " would halt: " + after.size() + " members need " + after.quorum()
+                    + " votes, and only " + voters + " of its nodes can vote now. " + remedy);
+        }
+    }
+
+    private void requireRecoverySigners(int group) {
+        long missing = vouched(group, node -> RosterProgress.counter(node, "recovery.missing-signatures"));
+        if (missing > 0 && before.quorum() - missing <= after.maxFaulty()) {
+            throw refusal(
+                    "only " + (before.quorum() - missing) + " authority keys that are still in use have signed the"
+                            + " last recovery of group " + group + ", and " + after.maxFaulty() + " of " + after.size()
+                            + " members may lie. Rebuilt nodes might not follow it. Renew it first: see \"Signing again\" in docs/guides/recovery.md.");
+        }
+    }
+
+    private void requireRoomInShares(int group) {
+        for (int seat = 0; seat < before.size(); seat++) {
+            int member = seat;
+            long used = vouched(group, node -> usedBytes(node, member));
+            if (used >= smallerShares.get(member)) {
+                String name = roster.memberName(member);
+                throw refusal(name + " holds " + Limit.RETAINED_BYTES.describe(used) + " in group " + group
+                        + ", and its share of the disks"
+                        + " would fall to " + Limit.RETAINED_BYTES.describe(smallerShares.get(member))
+                        + ", so its messages would be refused."
+                        + " Shorten a retention, or, if the disks have room, keep its share with `tally propose limit"
+                        + " retained-bytes SIZE --member " + name + "`.");
+            }
+        }
+    }
+
+    private long usedBytes(MemberStatus node) {
+        // A liar's sum may overflow, which gains it nothing that it could not simply state.
+        return IntStream.range(0, before.size())
+                .mapToLong(member -> usedBytes(node, member))
+                .sum();
+    }
+
+    private static long usedBytes(MemberStatus node, int member) {
+        return Math.max(0, RosterProgress.counter(node, "shares.disk.used-bytes." + member));
+    }
+
+    /** The most that more than f nodes of the group state. */
+    private long vouched(int group, ToLongFunction<MemberStatus> stated) {
+        return progress.nodesOf(group)
+                .map(stated::applyAsLong)
+                .sorted(Comparator.reverseOrder())
+                .skip(before.maxFaulty())
+                .findFirst()
+                .orElse(0L);
+    }
+
+    private static CommandException refusal(String why) {
+        return new CommandException("Nothing was done, because " + why);
+    }
+}
