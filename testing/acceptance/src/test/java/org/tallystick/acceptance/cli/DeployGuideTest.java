@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.cli;
 
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -24,10 +27,12 @@ import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.node.local.FreePorts;
 
 /** Four organizations follow docs/guides/deploy.md word for word, from the release archive. Each machine is a folder. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DeployGuideTest {
     private static final List<String> MEMBERS = List.of("customs", "bank", "port", "line");
     private static final String VOLUNTEER = "customs";
+    private static final String NEWCOMER = "insurer";
     private static final String FINGERPRINT = "Fingerprint: ";
 
     private final Map<String, Map<String, String>> variables = new HashMap<>();
@@ -42,7 +47,7 @@ class DeployGuideTest {
         TallyProcess.start(root, Map.of(), List.of("bash", "-ec", build))
                 .finish()
                 .succeeded();
-        for (String member : MEMBERS) {
+        for (String member : Stream.concat(MEMBERS.stream(), Stream.of(NEWCOMER)).toList()) {
             var own = new HashMap<String, String>();
             own.put("PATH", root.resolve("tallystick/bin") + ":/usr/bin:/bin");
             own.put("TALLY_JAVA_HOME", System.getProperty("java.home"));
@@ -53,7 +58,7 @@ class DeployGuideTest {
             own.put("CLIENT_PORT", Integer.toString(FreePorts.next().port()));
             variables.put(member, own);
         }
-        for (DeployGuide.Block block : DeployGuide.blocks()) {
+        for (DeployGuide.Block block : DeployGuide.blocksOf("deploy.md")) {
             follow(block);
         }
     }
@@ -91,12 +96,13 @@ class DeployGuideTest {
         List<String> members = membersAt(block.place(), VOLUNTEER);
         var running = new ArrayList<TallyProcess>();
         for (String member : members) {
-            running.add(
-                    start(member, block.place().machine(), (block.keepsRunning() ? "exec " : "") + block.commands()));
+            running.add(start(member, block.place().machine(), block.commands().replace("tally node node.json", "exec tally node node.json")));
         }
         if (block.keepsRunning()) {
             nodes.addAll(running);
-            running.forEach(node -> node.awaitOutput("This node is current"));
+            if (!members.contains(NEWCOMER)) {
+                running.forEach(node -> node.awaitOutput("This node is current"));
+            }
             return;
         }
         for (int i = 0; i < members.size(); i++) {
@@ -126,6 +132,8 @@ class DeployGuideTest {
     private static List<String> membersAt(DeployGuide.Place place, String self) {
         return switch (place.whose()) {
             case "each" -> MEMBERS;
+            case "two more" -> MEMBERS.subList(1, 3);
+            case "the new" -> List.of(NEWCOMER);
             case "your" -> List.of(self);
             default -> List.of(VOLUNTEER);
         };
@@ -243,6 +251,25 @@ class DeployGuideTest {
                 .contains("line, group 0", "signed by all 4");
         run("line", "node", "sed 's/\"data\":/\"date\": 1, &/' node.json > typo.json; tally node --check typo.json")
                 .failedSaying("\"date\" is not a setting");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aFifthMemberJoinsByItsGuide() throws IOException {
+        variablesOf(NEWCOMER).put("FINGERPRINT", variablesOf(VOLUNTEER).get("FINGERPRINT"));
+        MEMBERS.forEach(member -> variablesOf(member).put("NUMBER", "1"));
+        for (DeployGuide.Block block : DeployGuide.blocksOf("members.md")) {
+            follow(block);
+        }
+
+        // This app has only the founding roster.
+        String again = """
+                export TALLY_PROFILE=trade-finance.profile
+                echo "Release container 4712" | tally publish releases --receipts later
+                tally verify later/*.receipt receipts/*.receipt --roster roster.json
+                tally status""";
+        assertThat(run(VOLUNTEER, "app", again).succeeded().err())
+                .contains("5 of 5 members can vote, and publishing needs 4. It bears 1 further fault.");
     }
 
     @Test

@@ -1,0 +1,130 @@
+"""Four members admit others by docs/guides/members.md, under load, with as many liars as each size bears."""
+import json, threading
+from time import sleep
+from typing import Callable
+from operators import await_acks, calm, kafka, light, lines, read_lines
+from rig import Rig, Verdict, ALL, most_faulty, now, quorum, replace
+from scenarios import LIES, pick
+
+FIRST_PORT = 20000  # Below those that the system hands out.
+
+
+def prepare(rig: Rig) -> int:
+    """The next member makes its keys and its folder."""
+    m = len(rig.names)
+    folder = rig.exchange / f"joiner{m}"
+    folder.mkdir()
+    peer, client, http = (f"127.0.0.1:{FIRST_PORT + 3 * m + i}" for i in range(3))
+    rig.must("keys", "node", "--out", folder / "node.key", "--peer-address", peer, "--client-address", client)
+    rig.must("keys", "authority", "--out", folder / "authority.key")
+    signed = ("--authority", folder / "authority.key", "--out", folder / "member")
+    rig.must("roster", "member", folder.name, folder / "node.pub", *signed)
+    settings = json.loads((rig.folders[0] / "node.json").read_text())
+    replace(folder / "node.json", json.dumps(settings | dict(member=folder.name, httpListen=http, joining=True)))
+    rig.enrol(folder.name, {"peerAddress": peer, "clientAddress": client})
+    return m
+
+
+def await_candidate(rig: Rig, seconds: int = 120) -> None:
+    began = now()
+    while "caught up in every group" not in rig.tally("roster", "status")[1]:
+        if now() > began + seconds:
+            return rig.violation("LIVENESS_NOT_WELL", f"the newcomer has not caught up after {seconds} s")
+    rig.mark("caught-up", f"after {now() - began:.1f} s")
+
+
+def await_epoch(rig: Rig, members: list[int], epoch: int) -> None:
+    """Until one of them has stored it."""
+    began = now()
+    while now() < began + 60 and not any(rig.metrics(m).get("roster_epoch", 0) >= epoch for m in members):
+        sleep(0.02)
+
+
+def admit(rig: Rig, cut: str) -> None:
+    """The power fails at the point that `cut` names."""
+    m = prepare(rig)
+    everybody = [*ALL, m]
+    epoch = m - 3
+    number = rig.decide(pick(rig, quorum(m), rig.honest()), "seat", rig.folders[m] / "member")
+    rig.start([m])
+    if cut == "joining":
+        sleep(rig.random.uniform(2, 5))
+        rig.crash(everybody, 1)
+        rig.await_well()
+    await_candidate(rig)
+
+    def enact() -> None:
+        rig.must("roster", "enact", number, "--timeout", 90, tries=5 if cut in ("enacting", "restarting") else 1)
+
+    def enact_until(moment: Callable[[], object]) -> None:
+        command = threading.Thread(target=enact)
+        command.start()
+        moment()
+        rig.crash(everybody, 1)
+        command.join()
+
+    rig.mark("step", f"{m} to {m + 1} members, cut {cut}")
+    if cut == "enacting":
+        enact_until(lambda: sleep(rig.random.uniform(0.5, 2.5)))
+    elif cut == "restarting":
+        enact_until(lambda: await_epoch(rig, ALL, epoch))
+    elif cut == "absent":  # It misses the change, and returns with the old roster.
+        lies = rig.told
+        rig.lie([])
+        rig.crash(pick(rig, 1, rig.honest()), enact)
+        rig.lie(lies)
+    else:
+        enact()
+    ALL.append(m)
+    if cut == "rekeying":
+        sleep(rig.random.uniform(1, 3))
+        rig.crash(ALL, 1)
+    await_acks(rig, 17)
+    rig.await_well()
+    lies = rig.told
+    rig.lie([])  # The change is complete only once every node has said so.
+    rig.must("roster", "status", "--wait", 120)
+    rig.mark("members", len(ALL))
+    rig.must("roster", "update", rig.roster)
+    if rig.liars and len(rig.liars) < most_faulty():
+        # The liars are founders, so that at ten members they are a whole quorum of the first roster.
+        rig.liars |= set(turned := pick(rig, 1, rig.honest()[: 4 - len(rig.liars)]))
+        rig.crash(turned, 0)
+        rig.await_well(turned)
+    rig.lie(lies)
+
+
+CUTS = ("joining", "enacting", "restarting", "rekeying", "absent", "nowhere")
+
+
+def admits(rig: Rig, to: int = 10, rate: int = 200, lying: int = 1, steps: str = "") -> Verdict:
+    """Takes the power cuts in a random order, or else steps=A+B+C."""
+    rig.faulty, rig.liars = True, set(pick(rig, lying))
+    rig.heap = ["-Xms256m", "-Xmn128m", "-Xmx768m"]
+    light(rig, rate)
+    kafka(rig, patient=True)
+    founding = rig.dir / "founding.json"
+    founding.write_text(rig.roster.read_text())
+    rig.must("topic", "create", "papers", "--publishers", "*", "--readers", "*")
+    rig.must("publish", "papers", "--receipts", "before", stdin=lines("before", 5))
+    cuts = steps.split("+") if steps else rig.random.sample(CUTS, len(CUTS))
+    while len(ALL) < to:
+        rig.lie(sorted({rig.random.choice(LIES), rig.random.choice(["equivocate", "tamper"])}) if lying else [])
+        sleep(4)
+        admit(rig, cuts[(len(ALL) - 4) % len(cuts)])
+    sleep(8)
+
+    rig.issue("newcomer", ALL[-1])
+    rig.must("publish", "papers", "--receipts", "after", *rig.as_app("newcomer"), stdin=lines("after", 5))
+    read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *rig.as_app("newcomer"))
+    rig.expect("G25", read == lines("before", 5) + lines("after", 5), read)
+    rig.expect("G25", "not conclusive" not in (text := rig.must("verify", "after", "--roster", founding)).lower(), text)
+    rig.must("anchor", *(rig.dir / "before").iterdir())
+    rig.expect(
+        "G25", "not conclusive" not in (text := rig.must("verify", "before", "--roster", rig.roster)).lower(), text
+    )
+    calm(rig)
+    return rig.finish()
+
+
+STORIES = (admits,)
