@@ -30,13 +30,19 @@ final class GrowthChecks {
     /** By seat, its share of a disk among more members. It is unlimited where that is no less than now. */
     private final List<Long> smallerShares;
 
-    GrowthChecks(TallyClient client, SeatChange change) {
-        progress = RosterProgress.ask(client);
+    GrowthChecks(RosterProgress progress, SeatChange change, List<Long> smallerShares) {
+        this.progress = progress;
+        this.smallerShares = smallerShares;
         roster = progress.roster();
         before = roster.generation();
         after = before.grownIn(change.epoch());
         newcomer = change.holder().name();
-        smallerShares = client.governance().read(this::smallerSharesIn).join().value();
+    }
+
+    static GrowthChecks ask(TallyClient client, SeatChange change) {
+        RosterProgress progress = RosterProgress.ask(client);
+        List<String> members = progress.roster().memberNames();
+        return new GrowthChecks(progress, change, client.governance().read(catalog -> smallerSharesOf(members, catalog)).join().value());
     }
 
     static void refuseOverlap(boolean overlaps) {
@@ -46,10 +52,10 @@ final class GrowthChecks {
         }
     }
 
-    private List<Long> smallerSharesIn(Catalog catalog) {
-        return roster.memberNames().stream()
+    private static List<Long> smallerSharesOf(List<String> members, Catalog catalog) {
+        return members.stream()
                 .map(member -> {
-                    long share = catalog.rules().limitAmong(after.size(), Limit.RETAINED_BYTES, member);
+                    long share = catalog.rules().limitAmong(members.size() + 1, Limit.RETAINED_BYTES, member);
                     return share < catalog.rules().limit(Limit.RETAINED_BYTES, member) ? share : Long.MAX_VALUE;
                 })
                 .toList();

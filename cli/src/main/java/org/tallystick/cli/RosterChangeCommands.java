@@ -64,7 +64,7 @@ final class RosterChangeCommands {
                 SeatChange change = enactment.change();
                 if (change.addsASeatTo(client.roster())) {
                     GrowthChecks.refuseOverlap(overlaps);
-                    new GrowthChecks(client, change).beforeEnacting();
+                    GrowthChecks.ask(client, change).beforeEnacting();
                 } else if (!overlaps && client.roster().epoch() < change.epoch()) {
                     RosterProgress.ask(client).requireComplete();
                 }

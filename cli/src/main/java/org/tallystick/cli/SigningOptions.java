@@ -139,7 +139,7 @@ final class SigningOptions {
         if (seat.isPresent()) {
             GrowthChecks.refuseOverlap(overlaps);
             if (source instanceof GovernanceSource.Online(TallyClient client)) {
-                new GrowthChecks(client, seat.get()).beforeApproving();
+                GrowthChecks.ask(client, seat.get()).beforeApproving();
             } else {
                 System.err.println(
                         "Submit this yourself. `tally proposal submit` checks that the exchange is ready to grow.");

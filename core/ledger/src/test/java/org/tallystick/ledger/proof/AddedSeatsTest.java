@@ -1,5 +1,9 @@
 package org.tallystick.ledger.proof;
 
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Catalog;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,6 +168,28 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(five.seatHistory().issuersOf(4))
                 .containsExactly(authorities.get(4).verifyingKey());
         assertThat(five.seatHistory().firstEpochsOfHolders()).startsWith(0, 0, 0, 0, 1, 0);
+    }
+
+    @Test
+    void theProposalShowsTheSmallerSharesAndTheProofsThatALargerFOutweighs() throws InvalidProofException {
+        var catalog = new Catalog(founding);
+        Roster roster = founding;
+        var warnings = new TreeMap<Integer, String>();
+        while (roster.members().size() < 13) {
+            SeatChange change = newSeat(roster);
+            new ChangeSeat(change).effectOn(catalog).differences().stream()
+                    .filter(line -> line.what().startsWith("receipts"))
+                    .forEach(line -> warnings.put(change.member() + 1, line.what()));
+            EpochProof link = link(roster, change, catalog.head());
+            catalog.apply(link.batch());
+            roster = link.extend(roster);
+        }
+
+        assertThat(catalog.roster()).isEqualTo(roster);
+        assertThat(catalog.rules().limit(Limit.PARTITIONS, "m12")).isEqualTo(Catalog.MAX_PARTITIONS_PER_GROUP / 13);
+        assertThat(warnings).containsOnlyKeys(10, 13);
+        assertThat(warnings.get(10)).contains("before epoch 1 ");
+        assertThat(warnings.get(13)).contains("before epoch 3 ");
     }
 
     private static boolean convicts(Evidence evidence, Roster roster) {

@@ -58,6 +58,7 @@ abstract class ScriptedRosters {
         }
         return Roster.founding(
                 "tidewater",
+                1024,
                 members,
                 List.of(new Group(nodes.stream().map(ScriptedRosters::entry).toList())));
     }
@@ -82,7 +83,11 @@ abstract class ScriptedRosters {
     }
 
     EpochProof link(Roster roster, SeatChange change) {
-        Batch batch = batch(roster, 1_000, enactment(change, quorumOf(roster)));
+        return link(roster, change, headOf(roster));
+    }
+
+    EpochProof link(Roster roster, SeatChange change, ChainHead parent) {
+        Batch batch = batch(roster, parent, 1_000, enactment(change, quorumOf(roster)));
         return new EpochProof(change.epoch(), batch, certificate(roster, batch, quorumOf(roster)));
     }
 
@@ -90,8 +95,16 @@ abstract class ScriptedRosters {
         return IntStream.range(0, roster.generation().quorum()).boxed().toList();
     }
 
-    /** The next of the governance log, which holds one batch for each epoch so far. */
+    /** Of a governance log that holds one batch for each epoch so far. */
+    private static ChainHead headOf(Roster roster) {
+        return new ChainHead(0, roster.epoch(), roster.epoch(), 0, 0, roster.exchange());
+    }
+
     Batch batch(Roster roster, long timeMillis, Enactment... commands) {
+        return batch(roster, headOf(roster), timeMillis, commands);
+    }
+
+    private Batch batch(Roster roster, ChainHead parent, long timeMillis, Enactment... commands) {
         var app = PrivateKeys.generate(random);
         Records records = Records.of(Stream.of(commands).map(Enactment::encode).toList());
         var header = new SliceHeader(
@@ -108,7 +121,6 @@ abstract class ScriptedRosters {
                                 List.of(header))
                         .get(0),
                 records);
-        var parent = new ChainHead(0, roster.epoch(), roster.epoch(), 0, 0, roster.exchange());
         return Batch.after(parent, 0, roster.epoch(), timeMillis, roster.epoch(), List.of(slice));
     }
 

@@ -1,0 +1,124 @@
+package org.tallystick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
+
+/** What the commands make of the nodes' answers around a new seat. The first seats state a counter, and the last are silent. */
+class GrowthChecksTest {
+    private static final long GIB = 1L << 30;
+    private static final String USED = "shares.disk.used-bytes.0";
+    private static final String CAUGHT_UP = "roster.candidate-caught-up";
+    private static final String AWAITING = "roster.partitions-awaiting-rekey";
+
+    private final Random random = new Random(1);
+
+    @Test
+    void aNewcomerMustFetchALongHistoryBeforeItsSeatBegins() {
+        checks(4, 0, 4, Map.of(USED, GIB)).beforeEnacting();
+        checks(4, 0, 4, Map.of(USED, 2 * GIB)).beforeApproving();
+        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting();
+
+        assertThatThrownBy(checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L))::beforeEnacting)
+                .hasMessageContainingAll("yet to fetch", "joining");
+    }
+
+    @Test
+    void theLargerQuorumMustBeThereWithoutANewcomerThatIsNot() {
+        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L)).beforeEnacting();
+
+        assertThatThrownBy(checks(4, 1, 0, Map.of())::beforeEnacting).hasMessageContaining("5 members need 4 votes, and only 3");
+        assertThatThrownBy(checks(4, 0, 2, Map.of("recovery.awaited", 1L))::beforeApproving).hasMessageContaining("would halt");
+        assertThatThrownBy(checks(5, 0, 2, Map.of(AWAITING, 9L))::beforeApproving)
+                .hasMessageContaining("not complete")
+                .hasMessageNotContaining("--overlap");
+    }
+
+    @Test
+    void noMemberIsLeftBeyondItsShareAndNoRecoveryToTheLiars() {
+        checks(8, 0, 8, Map.of("recovery.missing-signatures", 3L)).beforeApproving();
+
+        assertThatThrownBy(checks(9, 0, 9, Map.of("recovery.missing-signatures", 3L))::beforeApproving)
+                .hasMessageContainingAll("only 3 authority keys", "3 of 10");
+        assertThatThrownBy(checks(4, 0, 2, Map.of(USED, 7 * GIB))::beforeApproving)
+                .hasMessageContainingAll("member-0 holds 7", "fall to 6");
+    }
+
+    @Test
+    void liarsAloneCannotKeepANewcomerOut() {
+        checks(7, 0, 2, Map.of(USED, 7 * GIB, "recovery.missing-signatures", 5L, "recovery.awaited", 1L)).beforeApproving();
+    }
+
+    @Test
+    void aLargerFIsBorneOnlyOnceEveryNodeIsDone() {
+        assertThat(borne(4, 0, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borne(5, 1, 0)).isEqualTo(" It bears no further fault.");
+        assertThat(borne(6, 0, 6)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borne(7, 0, 1)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
+        assertThat(borne(7, 1, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borne(7, 0, 0)).isEqualTo(" It bears 2 further faults.");
+    }
+
+    private String borne(int members, int silent, int unfinished) {
+        RosterProgress progress = progress(members, silent, unfinished, Map.of(AWAITING, 1L));
+        return new ExchangeStatus(progress.roster(), progress.nodes()).faultsBorneBy(0);
+    }
+
+    private GrowthChecks checks(int members, int silent, int stating, Map<String, Long> stated) {
+        RosterProgress progress = progress(members, silent, stating, stated);
+        return new GrowthChecks(progress, newSeat(members), Collections.nCopies(members, 6 * GIB));
+    }
+
+    private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated) {
+        List<SeatChange> seats = IntStream.range(0, 4).mapToObj(this::member).map(member -> seat(1, 0, member)).toList();
+        Roster roster = Roster.founding(
+                "test",
+                seats.stream().map(SeatChange::holder).toList(),
+                List.of(new Group(seats.stream().map(seat -> seat.nodes().getFirst().entry()).toList())));
+        for (int seat = 4; seat < members; seat++) {
+            roster = roster.with(new Amendment(newSeat(seat), seat, null));
+        }
+        List<MemberStatus> nodes = IntStream.range(0, members)
+                .mapToObj(member -> {
+                    var counters = new HashMap<>(Map.of("roster.epoch", members - 4L, AWAITING, 0L));
+                    counters.putAll(member < stating ? stated : Map.of());
+                    var status = new NodeStatus(Standing.CURRENT, 1, 0, 0, members - silent, 0, 0, 0, 99, List.of(), List.of(), counters, Map.of());
+                    return new MemberStatus(0, member, "member-" + member, member < members - silent ? status : null);
+                })
+                .toList();
+        return new RosterProgress(roster, nodes);
+    }
+
+    private SeatChange newSeat(int seat) {
+        return seat(seat - 3, seat, member(seat));
+    }
+
+    private SeatChange seat(int epoch, int seat, Member holder) {
+        var address = new Address("localhost", 1);
+        var node = new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address);
+        return new SeatChange(epoch, seat, holder, false, List.of(new SeatChange.Node(0, node)));
+    }
+
+    private Member member(int seat) {
+        return new Member("member-" + seat, SigningKey.generate(random).verifyingKey());
+    }
+}
