@@ -42,7 +42,13 @@ final class GrowthChecks {
     static GrowthChecks ask(TallyClient client, SeatChange change) {
         RosterProgress progress = RosterProgress.ask(client);
         List<String> members = progress.roster().memberNames();
-        return new GrowthChecks(progress, change, client.governance().read(catalog -> smallerSharesOf(members, catalog)).join().value());
+        return new GrowthChecks(
+                progress,
+                change,
+                client.governance()
+                        .read(catalog -> smallerSharesOf(members, catalog))
+                        .join()
+                        .value());
     }
 
     static void refuseOverlap(boolean overlaps) {

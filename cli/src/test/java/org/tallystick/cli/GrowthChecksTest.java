@@ -46,8 +46,10 @@ class GrowthChecksTest {
     void theLargerQuorumMustBeThereWithoutANewcomerThatIsNot() {
         checks(4, 1, 3, Map.of(CAUGHT_UP, 1L)).beforeEnacting();
 
-        assertThatThrownBy(checks(4, 1, 0, Map.of())::beforeEnacting).hasMessageContaining("5 members need 4 votes, and only 3");
-        assertThatThrownBy(checks(4, 0, 2, Map.of("recovery.awaited", 1L))::beforeApproving).hasMessageContaining("would halt");
+        assertThatThrownBy(checks(4, 1, 0, Map.of())::beforeEnacting)
+                .hasMessageContaining("5 members need 4 votes, and only 3");
+        assertThatThrownBy(checks(4, 0, 2, Map.of("recovery.awaited", 1L))::beforeApproving)
+                .hasMessageContaining("would halt");
         assertThatThrownBy(checks(5, 0, 2, Map.of(AWAITING, 9L))::beforeApproving)
                 .hasMessageContaining("not complete")
                 .hasMessageNotContaining("--overlap");
@@ -65,7 +67,8 @@ class GrowthChecksTest {
 
     @Test
     void liarsAloneCannotKeepANewcomerOut() {
-        checks(7, 0, 2, Map.of(USED, 7 * GIB, "recovery.missing-signatures", 5L, "recovery.awaited", 1L)).beforeApproving();
+        checks(7, 0, 2, Map.of(USED, 7 * GIB, "recovery.missing-signatures", 5L, "recovery.awaited", 1L))
+                .beforeApproving();
     }
 
     @Test
@@ -89,11 +92,16 @@ class GrowthChecksTest {
     }
 
     private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated) {
-        List<SeatChange> seats = IntStream.range(0, 4).mapToObj(this::member).map(member -> seat(1, 0, member)).toList();
+        List<SeatChange> seats = IntStream.range(0, 4)
+                .mapToObj(this::member)
+                .map(member -> seat(1, 0, member))
+                .toList();
         Roster roster = Roster.founding(
                 "test",
                 seats.stream().map(SeatChange::holder).toList(),
-                List.of(new Group(seats.stream().map(seat -> seat.nodes().getFirst().entry()).toList())));
+                List.of(new Group(seats.stream()
+                        .map(seat -> seat.nodes().getFirst().entry())
+                        .toList())));
         for (int seat = 4; seat < members; seat++) {
             roster = roster.with(new Amendment(newSeat(seat), seat, null));
         }
@@ -101,7 +109,20 @@ class GrowthChecksTest {
                 .mapToObj(member -> {
                     var counters = new HashMap<>(Map.of("roster.epoch", members - 4L, AWAITING, 0L));
                     counters.putAll(member < stating ? stated : Map.of());
-                    var status = new NodeStatus(Standing.CURRENT, 1, 0, 0, members - silent, 0, 0, 0, 99, List.of(), List.of(), counters, Map.of());
+                    var status = new NodeStatus(
+                            Standing.CURRENT,
+                            1,
+                            0,
+                            0,
+                            members - silent,
+                            0,
+                            0,
+                            0,
+                            99,
+                            List.of(),
+                            List.of(),
+                            counters,
+                            Map.of());
                     return new MemberStatus(0, member, "member-" + member, member < members - silent ? status : null);
                 })
                 .toList();

@@ -1,14 +1,11 @@
 package org.tallystick.ledger.proof;
 
-import org.tallystick.ledger.governance.ChangeSeat;
-import org.tallystick.ledger.governance.Limit;
-import org.tallystick.ledger.governance.Catalog;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -16,6 +13,9 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.Charter;
@@ -177,9 +177,10 @@ class AddedSeatsTest extends ScriptedRosters {
         var warnings = new TreeMap<Integer, String>();
         while (roster.members().size() < 13) {
             SeatChange change = newSeat(roster);
-            new ChangeSeat(change).effectOn(catalog).differences().stream()
-                    .filter(line -> line.what().startsWith("receipts"))
-                    .forEach(line -> warnings.put(change.member() + 1, line.what()));
+            new ChangeSeat(change)
+                    .effectOn(catalog).differences().stream()
+                            .filter(line -> line.what().startsWith("receipts"))
+                            .forEach(line -> warnings.put(change.member() + 1, line.what()));
             EpochProof link = link(roster, change, catalog.head());
             catalog.apply(link.batch());
             roster = link.extend(roster);

@@ -7,9 +7,10 @@ import java.util.regex.Pattern;
 
 /** The blocks of commands in a guide, such as docs/guides/deploy.md, that say where they run. */
 final class DeployGuide {
-    private static final Pattern BLOCK =
-            Pattern.compile("```sh\n# On (each|one|the new|two more) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
-    private static final Pattern SEND = Pattern.compile("^# Send (\\S+) to (each|one|your|the new) (\\w+)$", Pattern.MULTILINE);
+    private static final Pattern BLOCK = Pattern.compile(
+            "```sh\n# On (each|one|the new|two more) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
+    private static final Pattern SEND =
+            Pattern.compile("^# Send (\\S+) to (each|one|your|the new) (\\w+)$", Pattern.MULTILINE);
 
     /** @param whose "each" member's machine, that of the "one" who volunteers, "two more", "the new" member's, or "your" own */
     record Place(String whose, String machine) {}

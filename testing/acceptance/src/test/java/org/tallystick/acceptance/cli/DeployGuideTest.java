@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -20,8 +17,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.node.local.FreePorts;
@@ -47,7 +47,8 @@ class DeployGuideTest {
         TallyProcess.start(root, Map.of(), List.of("bash", "-ec", build))
                 .finish()
                 .succeeded();
-        for (String member : Stream.concat(MEMBERS.stream(), Stream.of(NEWCOMER)).toList()) {
+        for (String member :
+                Stream.concat(MEMBERS.stream(), Stream.of(NEWCOMER)).toList()) {
             var own = new HashMap<String, String>();
             own.put("PATH", root.resolve("tallystick/bin") + ":/usr/bin:/bin");
             own.put("TALLY_JAVA_HOME", System.getProperty("java.home"));
@@ -96,7 +97,10 @@ class DeployGuideTest {
         List<String> members = membersAt(block.place(), VOLUNTEER);
         var running = new ArrayList<TallyProcess>();
         for (String member : members) {
-            running.add(start(member, block.place().machine(), block.commands().replace("tally node node.json", "exec tally node node.json")));
+            running.add(start(
+                    member,
+                    block.place().machine(),
+                    block.commands().replace("tally node node.json", "exec tally node node.json")));
         }
         if (block.keepsRunning()) {
             nodes.addAll(running);

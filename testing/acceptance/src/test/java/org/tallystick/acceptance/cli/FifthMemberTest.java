@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class FifthMemberTest {
     private static final String AS_RAILWAY = " --authority rail.key --roster latest.json";
-    private static final String LINES = IntStream.range(0, 8).mapToObj(i -> "key" + i + "\tvalue\n").collect(Collectors.joining());
+    private static final String LINES =
+            IntStream.range(0, 8).mapToObj(i -> "key" + i + "\tvalue\n").collect(Collectors.joining());
 
     private final List<TallyProcess> nodes = new ArrayList<>();
 
@@ -38,14 +39,17 @@ class FifthMemberTest {
             exchange.tally("group add charters/group-1.json --timeout 120").succeeded();
             exchange.as(0, "keys announce").succeeded();
             exchange.tally("topic create secrets --encrypted").succeeded();
-            exchange.tally("topic create open --partitions 2 --spread 2 --readers *").succeeded();
+            exchange.tally("topic create open --partitions 2 --spread 2 --readers *")
+                    .succeeded();
             exchange.start("publish secrets").type("before\n").finish().succeeded();
             exchange.start("publish open").type(LINES).finish().succeeded();
             exchange.makeNodeKeys("rail-0");
             exchange.makeNodeKeys("rail-1");
             exchange.tally("keys authority --out rail.key").succeeded();
-            exchange.tally("roster member railway rail-0.pub --authority rail.key --out half.member").succeeded();
-            exchange.tally("roster member railway rail-0.pub rail-1.pub --authority rail.key --out rail.member").succeeded();
+            exchange.tally("roster member railway rail-0.pub --authority rail.key --out half.member")
+                    .succeeded();
+            exchange.tally("roster member railway rail-0.pub rail-1.pub --authority rail.key --out rail.member")
+                    .succeeded();
 
             exchange.as(0, "propose seat half.member").failedSaying("Nothing was proposed", "one node for each group");
             exchange.as(0, "propose seat rail.member --overlap").failedSaying("Nothing was done", "--overlap");
@@ -72,13 +76,20 @@ class FifthMemberTest {
 
             exchange.tally("keys announce" + AS_RAILWAY).succeeded();
             exchange.tally("keys secret" + AS_RAILWAY).succeeded();
-            exchange.tally("credential issue clerk --out clerk.profile" + AS_RAILWAY).succeeded();
+            exchange.tally("credential issue clerk --out clerk.profile" + AS_RAILWAY)
+                    .succeeded();
             String asClerk = " --from-beginning --profile clerk.profile --max ";
-            assertThat(exchange.tally("subscribe open" + asClerk + 24).succeeded().lines()).hasSize(24);
+            assertThat(exchange.tally("subscribe open" + asClerk + 24)
+                            .succeeded()
+                            .lines())
+                    .hasSize(24);
             exchange.tally("subscribe secrets" + asClerk + 1).failedSaying("may not read");
             exchange.as(0, "topic readers secrets " + owner + ",railway").succeeded();
             exchange.start("publish secrets").type("after\n").finish().succeeded();
-            assertThat(exchange.tally("subscribe secrets" + asClerk + 2).succeeded().out()).contains("after");
+            assertThat(exchange.tally("subscribe secrets" + asClerk + 2)
+                            .succeeded()
+                            .out())
+                    .contains("after");
         }
     }
 
@@ -86,7 +97,8 @@ class FifthMemberTest {
         Files.writeString(exchange.folder.resolve(keys + ".json"), """
                 {"roster": "latest.json", "exchange": "%s", "member": "%s", "group": %d, "charters": "charters",
                  "keys": "%4$s.key", "data": "%4$s-data", "httpListen": "off", "heap": "any"}
-                """.formatted(exchange.files.roster().exchange(), member, group, keys));
+                """.formatted(
+                        exchange.files.roster().exchange(), member, group, keys));
         nodes.add(exchange.startNode(keys + ".json"));
     }
 }

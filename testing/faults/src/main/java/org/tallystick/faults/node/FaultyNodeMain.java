@@ -29,7 +29,8 @@ public final class FaultyNodeMain {
         long liars = Long.parseLong(args[files.size() + 1]);
         List<Double> rttMillis =
                 Arrays.stream(args).skip(files.size() + 2L).map(Double::valueOf).toList();
-        NodeMain.run(files, config -> interceptors(config, folder.with(config.seat().roster()), liars, rttMillis));
+        NodeMain.run(
+                files, config -> interceptors(config, folder.with(config.seat().roster()), liars, rttMillis));
     }
 
     public static Path switchesFile(ExchangeFolder folder, int member, int group) {
