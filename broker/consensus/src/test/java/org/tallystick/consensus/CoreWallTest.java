@@ -38,9 +38,9 @@ class CoreWallTest {
     private static final String RULES = ROOT + ".rules";
     private static final int MAX_LINES = 15_467;
 
-    /** The core, what it may use, what checks its inputs, and what restarts it after a loss beyond f. */
+    /** The core, what it may use, what checks its inputs, what restarts it after a loss beyond f, and what fills a newcomer's disk. */
     private static final List<String> SAFETY_PACKAGES =
-            List.of("core", "rules", "durable", "message", "inspect", "recovery");
+            List.of("core", "rules", "durable", "message", "inspect", "recovery", "joining");
 
     /** These lie among the heuristics, but tell the core what peers hold or have sent, or keep it from acting on outdated governance. */
     private static final List<String> SAFETY_CLASSES = List.of(

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.consensus.durable.JournalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -383,6 +384,11 @@ public final class SimulatedMachine {
     /** The highest that it has attested in the partition, or 0 while it is down. */
     public long heightOwed(int partition) {
         return process == null ? 0 : process.replica().heightOwed(partition);
+    }
+
+    /** It must be running. */
+    public JournalRecord.RecoveryStatus recovery() {
+        return Objects.requireNonNull(process).replica().recovery();
     }
 
     /** It must be running. */
