@@ -205,6 +205,26 @@ class AddedSeatTest {
     }
 
     @Test
+    void aReporterEnactsARecoveryAlthoughTheOthersHaveAddedASeatSince() {
+        publishAndWait(1);
+        exchange.conspiracy().recruit(exchange.member(1), List.of(), 0);
+        var attempt = new RecoveryAttempt(exchange, 1);
+        exchange.machines().forEach(attempt::report);
+        assertThat(attempt.plan(false)).isTrue();
+        exchange.member(3).kill();
+        exchange.machines().subList(0, 3).forEach(attempt::enact);
+        exchange.startAll();
+        addASeat();
+
+        // Only the three honest founders have signed it.
+        attempt.enact(exchange.member(3));
+        exchange.startAll();
+        exchange.member(1).cutPower();
+
+        exchange.runUntil(publish("release 4711")::isAcknowledged);
+    }
+
+    @Test
     void aFounderThatLosesItsDiskAndItsRosterRejoinsAmongSeven() {
         List<String> texts = publishAndWait(3);
         growTo(7);

@@ -1,21 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.consensus.message.Height;
-import org.tallystick.consensus.catchup.HistoryServer;
-import org.tallystick.storage.Store;
-import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.ledger.roster.Seat;
-import org.tallystick.consensus.joining.Candidate;
-import org.tallystick.consensus.joining.CandidateAnswer;
-import org.tallystick.consensus.joining.CandidateQuestion;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.roster.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +10,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.catchup.HistoryServer;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.joining.Candidate;
+import org.tallystick.consensus.joining.CandidateAnswer;
+import org.tallystick.consensus.joining.CandidateQuestion;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.storage.Store;
 
 /** A candidate for the eighth seat asks seven members' stores, and those who lie answer as they like. */
 class CandidateTest extends SevenMemberStory {
@@ -79,7 +79,9 @@ class CandidateTest extends SevenMemberStory {
     }
 
     private List<Digest> logOf(int partition) {
-        return exchange.context().messageRecord().log(partition).stream().map(Batch::hash).toList();
+        return exchange.context().messageRecord().log(partition).stream()
+                .map(Batch::hash)
+                .toList();
     }
 
     private void publishEverywhere(String text) {
@@ -87,7 +89,8 @@ class CandidateTest extends SevenMemberStory {
         exchange.runUntilCaughtUp(exchange.machines());
     }
 
-    private static CandidateAnswer claims(List<Height> heights, CandidateQuestion question, List<SuppliedRange> ranges) {
+    private static CandidateAnswer claims(
+            List<Height> heights, CandidateQuestion question, List<SuppliedRange> ranges) {
         return question.after().isEmpty()
                 ? new CandidateAnswer.Survey(heights, JournalRecord.RecoveryStatus.NONE)
                 : new CandidateAnswer.Batches(ranges);

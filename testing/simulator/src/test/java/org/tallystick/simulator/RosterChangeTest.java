@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RetiredKeyLies;
@@ -83,6 +84,26 @@ class RosterChangeTest extends SevenMemberStory {
                         .epoch())
                 .isZero();
         assertHappened(Milestone.CHAIN_INHERITED);
+    }
+
+    @Test
+    void aNodeWhoseLogEndsInAnEnactmentThatItsRosterLacksLearnsOfItFromThere() {
+        exchange.network()
+                .block((_, _, message) ->
+                        epoch() > 0 && (message instanceof Proposal || message instanceof HistoryReply));
+        members.change(SOUTH_PORT, false, _ -> {});
+        exchange.runUntil(() -> epoch() == 1);
+        exchange.runFor(SECOND);
+        long height = exchange.context().keyring().latest().seatHistory().startOf(1);
+        assertThat(member(INSURER).height(0)).isEqualTo(height);
+        exchange.cutPowerEverywhere();
+        member(INSURER).storage().loseRoster();
+        member(INSURER).setHiddenFromApps(true);
+
+        member(INSURER).start();
+        exchange.runFor(SECOND);
+
+        assertThat(member(INSURER).epochKnown()).isEqualTo(1);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
@@ -26,6 +27,8 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 
@@ -54,6 +57,9 @@ public final class Core {
     private final @Nullable GovernanceFollower follower;
 
     private int keysRetiredUpTo;
+
+    /** The governance log's last batch at the start, which may be an enactment. */
+    private @Nullable CertifiedRange storedEnactment;
 
     /** It calls none of the last three until {@link #restore}, so they may be made after it. */
     public Core(
@@ -102,6 +108,18 @@ public final class Core {
     /** Call it once, first, with the state that the constructor was given. */
     public void restore(RecoveredState recovered) {
         partitions.restore(recovered);
+        for (RecoveredPartition stored : recovered.partitions()) {
+            QuorumProof lock = stored.lock();
+            if (lock != null
+                    && lock.phase() == Phase.ATTEST
+                    && !recovered.governance().isEmpty()
+                    && lock.leaf()
+                            .batchHash()
+                            .equals(recovered.governance().getLast().hash())) {
+                storedEnactment =
+                        new CertifiedRange(List.of(recovered.governance().getLast()), lock);
+            }
+        }
         recovered.witnessed().forEach(counters::restore);
         if (follower != null) {
             follower.onSynced(partitions.governanceHeight());
@@ -110,6 +128,18 @@ public final class Core {
             amnesia.begin();
         }
         partitions.all().forEach(Partition::markChanged);
+    }
+
+    /**
+     * A recovery can store the certificate of an enactment that only a liar had, and that no roster holds. Call it in the first turn,
+     * since it may end the replica.
+     */
+    public void learnOfStoredEnactment() {
+        if (storedEnactment != null) {
+            epochs.onCertified(storedEnactment.last(), storedEnactment::certificate);
+            storedEnactment = null;
+            retireKeys();
+        }
     }
 
     // Inputs.

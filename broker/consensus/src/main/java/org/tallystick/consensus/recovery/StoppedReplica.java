@@ -465,12 +465,12 @@ public final class StoppedReplica {
             // It only brings the node newer signatures for the recovery that it is in.
             return null;
         }
-        String unapproved = recovery.objectionIn(seat.roster());
+        String unapproved = new SignedRecovery(recovery, bases).objectionToEnactingIn(seat.roster(), seat.groupId());
         return unapproved == null
                 ? null
                 : unapproved + ". This node's roster is of epoch "
                         + seat.roster().epoch()
-                        + ". If an authority's key has changed since, run `tally roster update` on that roster."
+                        + ". If the roster has changed since, run `tally roster update` on that roster."
                         + " A member that approved with a key which has been replaced must sign again";
     }
 

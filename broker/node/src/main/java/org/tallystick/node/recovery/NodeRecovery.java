@@ -384,7 +384,7 @@ public final class NodeRecovery {
         return onStoppedNode(false, (replica, _, _, _) -> {
             RecoveryPlan plan = signed.approved().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
-            if (plan.group() == seat.groupId() && signed.approved().objectionIn(seat.roster()) == null) {
+            if (plan.group() == seat.groupId() && signed.objectionToEnactingIn(seat.roster(), seat.groupId()) == null) {
                 new ReportMark(config).clearUpTo(plan.number(), notes);
             }
             RecoveryImport into = replica.enact(signed.approved(), signed.bases());

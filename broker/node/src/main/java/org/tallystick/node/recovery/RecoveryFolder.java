@@ -246,7 +246,7 @@ public final class RecoveryFolder {
     public ApprovedRecovery approvedRecovery() throws IOException {
         for (int epoch = roster.epoch(); epoch >= 0; epoch--) {
             var then = new RecoveryFolder(path, roster.asOf(epoch));
-            if (then.mostApproved(_ -> {}).size() >= roster.group(0).quorum()) {
+            if (then.mostApproved(_ -> {}).size() >= then.roster.generation().quorum()) {
                 return then.approved().approved();
             }
         }
@@ -261,7 +261,7 @@ public final class RecoveryFolder {
             new RecoveryFolder(path, roster.asOf(epoch)).approvals(_ -> {}).forEach((plan, all) -> {
                 Set<Integer> members = signers.computeIfAbsent(plan, _ -> new HashSet<>());
                 all.forEach(signed -> members.add(signed.approval().member()));
-                if (members.size() >= roster.group(0).quorum()) {
+                if (members.size() >= quorumFor(all.getFirst())) {
                     plans.put(plan, all.getFirst().bases());
                 }
             });
@@ -282,6 +282,13 @@ public final class RecoveryFolder {
                         signed.plan().group() == group && signed.plan().number() == number)
                 .filter(signed -> ofAQuorum.contains(signed.plan()))
                 .findFirst();
+    }
+
+    private int quorumFor(SignedPlan signed) {
+        int group = signed.plan().group();
+        return group < roster.groups().size()
+                ? SignedRecovery.quorumToEnact(signed.bases(), roster, group)
+                : roster.generation().quorum();
     }
 
     private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {
@@ -314,7 +321,7 @@ public final class RecoveryFolder {
         var problems = new StringBuilder();
         List<SignedPlan> most =
                 mostApproved(problem -> problems.append(' ').append(problem).append('.'));
-        int quorum = roster.group(0).quorum();
+        int quorum = most.isEmpty() ? roster.generation().quorum() : quorumFor(most.getFirst());
         var approvals = new ArrayList<>(most.stream().map(SignedPlan::approval).toList());
         if (most.size() < quorum && most.size() > roster.group(0).maxFaulty()) {
             approvals.addAll(approvalsByRetiredKeys(most.getFirst().plan()));

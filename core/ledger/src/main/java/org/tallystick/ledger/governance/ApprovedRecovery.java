@@ -75,7 +75,11 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
         if (plan.group() >= roster.groups().size()) {
             return "there is no group " + plan.group();
         }
-        int quorum = roster.group(plan.group()).quorum();
+        return objectionIn(roster, roster.generation().quorum());
+    }
+
+    @Nullable
+    String objectionIn(Roster roster, int quorum) {
         return approvals.size() >= quorum && approvals.stream().allMatch(approval -> approval.isValidFor(plan, roster))
                 ? null
                 : "a recovery takes the present authority keys of " + quorum + " members whose nodes have reported";

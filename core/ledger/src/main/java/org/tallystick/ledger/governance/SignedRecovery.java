@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -30,6 +31,25 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
                         >= roster.generationOfKeys(group, bases.keyEpoch()).quorum()
                 && bases.digest().equals(plan.bases())
                 && approved.approvals().stream().allMatch(approval -> approval.wasEverValidFor(plan, roster));
+    }
+
+    /**
+     * How many authorities it takes to enact a plan with these bases. A seat may be added before every reporter has done so. The quorum
+     * before that seat still shares an honest member with any later plan's, and no older one does.
+     */
+    public static int quorumToEnact(RecoveryBases bases, Roster roster, int group) {
+        int planned = roster.generationOfKeys(group, bases.keyEpoch()).number();
+        return roster.seatHistory()
+                .generations()
+                .get(Math.max(planned, roster.generation().number() - 1))
+                .quorum();
+    }
+
+    /** Why a stopped node with this roster may not enact it, or null if it may. */
+    public @Nullable String objectionToEnactingIn(Roster roster, int group) {
+        return bases.keyEpoch() > roster.epoch()
+                ? "the recovery was planned after the change that began epoch " + bases.keyEpoch()
+                : approved.objectionIn(roster, quorumToEnact(bases, roster, group));
     }
 
     /** False does not show a lie. Its sender's roster may be older than this one, or its signers may have to sign again. */

@@ -1,6 +1,5 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.consensus.durable.JournalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.BackupUpdate;
 import org.tallystick.cold.ColdCounters;
 import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;

@@ -216,6 +216,11 @@ public final class SimulatedStorage {
         roster = Keyring.amend(roster, later);
     }
 
+    /** For a stopped machine, as if a tool had stored its log without the roster. */
+    public void loseRoster() {
+        roster = seat.roster();
+    }
+
     List<ProvenOffence> evidence() {
         return List.copyOf(evidence);
     }
