@@ -120,6 +120,24 @@ class AddedSeatTest {
     }
 
     @Test
+    void thePartitionsOfANewcomerThatHasNotStartedGoOnWithinHalfASecond() {
+        var created = new ArrayList<Topic>();
+        exchange.createTopic("busy", 5, 0, created::add);
+        exchange.runUntil(() -> !created.isEmpty());
+        IntStream.range(0, 5).forEach(index -> desk.publish(created.getFirst(), index, "before " + index, 10));
+        exchange.runUntilAppsAreDone();
+
+        members.addASeat();
+        exchange.runUntil(() -> exchange.count(Milestone.NODE_RETIRED) == 4);
+        List<Publication> after = IntStream.range(0, 5)
+                .mapToObj(index -> desk.publish(created.getFirst(), index, "after " + index, 10))
+                .toList();
+
+        assertThat(exchange.reaches(() -> after.stream().allMatch(Publication::isAcknowledged), SECOND / 2))
+                .isTrue();
+    }
+
+    @Test
     void threeOfFiveCertifyNothing() {
         growTo(5);
         exchange.member(3).cutPower();

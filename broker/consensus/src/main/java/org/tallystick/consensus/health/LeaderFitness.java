@@ -1,6 +1,7 @@
 package org.tallystick.consensus.health;
 
 import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.wire.Standing;
 
@@ -21,6 +22,9 @@ public final class LeaderFitness {
 
     private long absent;
     private long reportedAbsent;
+
+    /** The member whose seat is so new that it had signed nothing before this start, or -1. */
+    private int newcomer = -1;
 
     LeaderFitness(Environment env, Peers peers, LeaderTimeout timeout, Lateness lateness) {
         this.env = env;
@@ -62,8 +66,8 @@ public final class LeaderFitness {
     }
 
     private boolean seemsFit(Peer peer) {
-        boolean mayBeAMomentBehind = hasJustCaughtUp() && peer.heardAt < timeout.caughtUpSince();
-        return (!isMissedByAQuorum(peer) || mayBeAMomentBehind) && mayBeVoting(peer.member);
+        boolean isExcused = mayBeAMomentBehind(peer.member) && peer.heardAt < timeout.caughtUpSince();
+        return (!isMissedByAQuorum(peer) || isExcused) && mayBeVoting(peer.member);
     }
 
     private boolean isMissedByAQuorum(Peer peer) {
@@ -71,12 +75,20 @@ public final class LeaderFitness {
     }
 
     boolean mayBeVoting(int member) {
-        return peers.isVoting(member) || (member != env.self() && hasJustCaughtUp());
+        return peers.isVoting(member) || (member != env.self() && mayBeAMomentBehind(member));
     }
 
-    /** The others may then be a moment behind this node, and get the benefit of the doubt. */
-    private boolean hasJustCaughtUp() {
-        return env.since(timeout.caughtUpSince()) <= timeout.silenceMicros();
+    /** A new seat restarts all the others, and its own node takes longer. Its partitions must not wait for that. */
+    public void noteNewcomer(RecoveredState recovered) {
+        int last = env.seat().size() - 1;
+        boolean isNew = env.seat().generation().number() > 0
+                && recovered.witnessed().stream().noneMatch(signed -> signed.signer() == last);
+        newcomer = isNew ? last : -1;
+    }
+
+    /** When this node has just caught up, the others get the benefit of the doubt. */
+    private boolean mayBeAMomentBehind(int member) {
+        return member != newcomer && env.since(timeout.caughtUpSince()) <= timeout.silenceMicros();
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
@@ -109,7 +121,8 @@ public final class LeaderFitness {
         long accused = 0;
         for (Peer peer : peers.others()) {
             if (peers.standing() == Standing.CURRENT
-                    && ((!peers.isAlive(peer.member) && !hasJustCaughtUp()) || lateness.accuses(peer.member))) {
+                    && ((!peers.isAlive(peer.member) && !mayBeAMomentBehind(peer.member))
+                            || lateness.accuses(peer.member))) {
                 accused |= 1L << peer.member;
             }
         }

@@ -43,6 +43,9 @@ public final class Candidate {
     /** After so long other members are asked for the same partitions. One that was of no help, or has no more, rests for as long. */
     private static final long TURN_MICROS = 1_000_000;
 
+    /** The members start again when its seat is enacted, and it should soon learn of that. */
+    private static final long RETRY_MICROS = 200_000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     public interface Links {
@@ -169,7 +172,7 @@ public final class Candidate {
     /** The member's connection has ended, or its answer was false. */
     public void onFailure(int member, long nowMicros) {
         release(sources[member]);
-        sources[member].freeAt = nowMicros + TURN_MICROS;
+        sources[member].freeAt = nowMicros + RETRY_MICROS;
     }
 
     /** @throws StrayedException if it learns of a recovery that has given up some of what it holds */
