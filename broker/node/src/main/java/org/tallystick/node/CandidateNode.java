@@ -63,7 +63,6 @@ final class CandidateNode {
     private static final long REPORT_MICROS = 30_000_000;
     private static final int REMEMBERED_SIGNATURES = 1 << 16;
 
-    private final NodeConfig config;
     private final Seat seat;
     private final LatestRoster rosters;
     private final LocalIdentity self;
@@ -77,7 +76,6 @@ final class CandidateNode {
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
 
     private CandidateNode(NodeConfig config, int groups, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
-        this.config = config;
         seat = config.seat();
         boolean isFolderNew = !Files.exists(config.dataFolder());
         StoreOptions options = StoreOptions.DEFAULT
