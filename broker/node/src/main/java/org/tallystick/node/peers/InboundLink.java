@@ -25,9 +25,9 @@ final class InboundLink {
     private long waitingBytes;
     private int asideTasks;
 
-    InboundLink(Lane lane, Loop loop, ReplicaThread replica) {
+    InboundLink(int member, Lane lane, Loop loop, ReplicaThread replica) {
         this.loop = loop;
-        inbox = replica.newInbox(lane, this::onInboxEmpty);
+        inbox = replica.newInbox(member, lane, this::onInboxEmpty);
     }
 
     /** A peer has one connection for each lane. The newer wins, because the older may be dead without our knowing. */

@@ -116,7 +116,7 @@ public final class InboundPeers implements Acceptor {
         }
         for (Lane lane : LANES_IN_TURN) {
             senders.forEach((member, sender) ->
-                    sender.links.put(lane, new InboundLink(lane, loops.forReceiving(member, lane), replica)));
+                    sender.links.put(lane, new InboundLink(member, lane, loops.forReceiving(member, lane), replica)));
         }
         receiver = interceptor.apply(this::inspectIfNeeded);
     }

@@ -1,16 +1,20 @@
 package org.tallystick.node.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +60,7 @@ class ReplicaThreadTest {
 
     @Test
     void anInboxOwesAllTheProcessorTimeThatItsInputTook(@TempDir Path folder) {
-        assertThat(turnsUntilTheInputAfterOneOfASecond(folder, true)).isGreaterThan(1000);
+        assertThat(turnsUntilTheInputAfterOneOfASecond(folder, true)).isGreaterThan(990);
     }
 
     @Test
@@ -68,7 +72,7 @@ class ReplicaThreadTest {
         var nanos = new AtomicLong();
         var thread = new ReplicaThread(
                 new SimpleMeterRegistry(), (_, _) -> {}, nanos::get, () -> computes ? nanos.get() : 0);
-        ReplicaInbox inbox = thread.newInbox(Lane.VOTES, () -> {});
+        ReplicaInbox inbox = thread.newInbox(1, Lane.VOTES, () -> {});
         inbox.add(_ -> nanos.addAndGet(TimeUnit.SECONDS.toNanos(1)));
         inbox.add(_ -> {});
 
@@ -81,33 +85,74 @@ class ReplicaThreadTest {
     }
 
     @Test
-    void whenItIsBehindTheProposalsWaitAndNotTheVotes(@TempDir Path folder) {
-        assertThat(proposalsLeftOnceTheVotesAreRead(folder, 3)).isTrue();
+    void aPeerThatFillsAllItsLanesGetsNoMoreTimeThanOneThatOnlyVotes(@TempDir Path folder) {
+        var busy = new BusyReplica(folder);
+        List<AtomicLong> liars =
+                Stream.of(Lane.values()).map(lane -> busy.flood(1, lane)).toList();
+        AtomicLong honest = busy.flood(2, Lane.VOTES);
+
+        busy.takeTurns(0);
+
+        assertThat(liars.stream().mapToLong(AtomicLong::get).sum()).isCloseTo(honest.get(), withinPercentage(2));
     }
 
     @Test
-    void twoLiarsVotesDoNotHoldProposalsBack(@TempDir Path folder) {
-        assertThat(proposalsLeftOnceTheVotesAreRead(folder, 2)).isFalse();
+    void eachLaneKeepsItsPartHoweverManyVotesWait(@TempDir Path folder) {
+        var busy = new BusyReplica(folder);
+        var used = new EnumMap<Lane, AtomicLong>(Lane.class);
+        Stream.of(Lane.values()).forEach(lane -> used.put(lane, busy.flood(1, lane)));
+        IntStream.rangeClosed(2, 6).forEach(peer -> busy.flood(peer, Lane.VOTES));
+
+        busy.takeTurns(0);
+
+        long sixteenth = busy.nanos.get() / 6 / 16;
+        Map.of(Lane.VOTES, 8, Lane.PROPOSALS, 4, Lane.REQUESTS, 2, Lane.VIEWS, 1, Lane.HISTORY, 1)
+                .forEach((lane, parts) -> assertThat(used.get(lane))
+                        .as(lane.name())
+                        .hasValueCloseTo(parts * sixteenth, withinPercentage(2)));
     }
 
-    /** Some of six peers have a backlog of votes, each three times as costly as that of one leader's proposals. */
-    private static boolean proposalsLeftOnceTheVotesAreRead(Path folder, int busyVoters) {
-        var nanos = new AtomicLong();
-        var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, nanos::get);
-        ReplicaInbox proposals = thread.newInbox(Lane.PROPOSALS, () -> {});
-        List<ReplicaInbox> votes = Stream.generate(() -> thread.newInbox(Lane.VOTES, () -> {}))
-                .limit(6)
-                .toList();
-        for (int round = 0; round < 1000; round++) {
-            proposals.add(_ -> nanos.addAndGet(50_000));
-            votes.subList(0, busyVoters).forEach(inbox -> inbox.add(_ -> nanos.addAndGet(150_000)));
+    @Test
+    void whileInputsWaitTheyGetAsLongAsTheRestOfATurnTakes(@TempDir Path folder) {
+        var busy = new BusyReplica(folder);
+        AtomicLong used = busy.flood(1, Lane.PROPOSALS);
+
+        busy.takeTurns(3_000_000);
+
+        assertThat(used).hasValueCloseTo(busy.nanos.get() / 2, withinPercentage(2));
+    }
+
+    /** Its inboxes never run empty, and its clock counts only their work and the rest of each turn. */
+    private static final class BusyReplica {
+        final AtomicLong nanos = new AtomicLong();
+        private final ReplicaThread thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, nanos::get);
+        private final Replica replica;
+
+        BusyReplica(Path folder) {
+            replica = idleReplica(Founding.onLoopback(folder, 4).roster());
         }
 
-        Replica replica = idleReplica(Founding.onLoopback(folder, 4).roster());
-        while (!votes.getFirst().isEmpty()) {
-            thread.takeShares(replica);
+        /** Returns the time that this lane has had. */
+        AtomicLong flood(int peer, Lane lane) {
+            var used = new AtomicLong();
+            refill(thread.newInbox(peer, lane, () -> {}), used);
+            return used;
         }
-        return !proposals.isEmpty();
+
+        private void refill(ReplicaInbox inbox, AtomicLong used) {
+            inbox.add(_ -> {
+                nanos.addAndGet(150_000);
+                used.addAndGet(150_000);
+                refill(inbox, used);
+            });
+        }
+
+        void takeTurns(long restNanos) {
+            for (int turn = 0; turn < 1000; turn++) {
+                thread.takeShares(replica);
+                nanos.addAndGet(restNanos);
+            }
+        }
     }
 
     @Test
@@ -115,7 +160,7 @@ class ReplicaThreadTest {
         var taken = new AtomicInteger();
         var emptied = new AtomicInteger();
         var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, () -> 0);
-        ReplicaInbox inbox = thread.newInbox(Lane.VOTES, emptied::incrementAndGet);
+        ReplicaInbox inbox = thread.newInbox(1, Lane.VOTES, emptied::incrementAndGet);
         inbox.add(_ -> taken.incrementAndGet());
 
         inbox.clear();

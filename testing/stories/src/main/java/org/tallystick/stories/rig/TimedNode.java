@@ -201,8 +201,8 @@ final class TimedNode implements Platform, NodeObserver {
     }
 
     /** @param charge runs when an input is added, and returns what the replica's thread is to run in its place */
-    ReplicaQueue newInbox(Lane lane, Runnable whenEmpty, UnaryOperator<Consumer<Replica>> charge) {
-        return handingOffTo(inboxes.newInbox(lane, whenEmpty), charge);
+    ReplicaQueue newInbox(int peer, Lane lane, Runnable whenEmpty, UnaryOperator<Consumer<Replica>> charge) {
+        return handingOffTo(inboxes.newInbox(peer, lane, whenEmpty), charge);
     }
 
     private ReplicaQueue handingOffTo(ReplicaInbox inbox, UnaryOperator<Consumer<Replica>> charge) {
