@@ -369,7 +369,7 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().placementOf(partition));
     }
 
-    /** Spares the first message to this topic the wait for the connection and the governance log. It takes one connection. */
+    /** Spares the first message to this topic the wait for the connection and the governance log. It takes one connection, and holds standbys from then on. */
     public CompletableFuture<Void> prepareToPublish(String topic) {
         return call(() -> driver.engine.prepareToPublish(topic));
     }

@@ -223,7 +223,10 @@ public final class ClientEngine {
         topics.find(
                 name,
                 routes.requestDeadline(),
-                topic -> topics.publishing.prepare(topic, () -> onFound(topic, result)),
+                topic -> topics.publishing.prepare(topic, () -> {
+ topic.groups().forEach(group -> routes.main(group).keepReady());
+ onFound(topic, result);
+ }),
                 result::completeExceptionally);
         return result.thenRun(() -> {});
     }

@@ -290,7 +290,7 @@ public final class Link implements Network.Receiver {
     }
 
     /** Any message answers it, because a node that holds a publisher back has stopped reading, and sends pongs unasked. */
-    void ping(long allowedMicros) {
+    public void ping(long allowedMicros) {
         if (pongDueMicros == Scheduler.NEVER) {
             pongDueMicros = scheduler.now() + allowedMicros;
             send(new ToNode.Ping(0));

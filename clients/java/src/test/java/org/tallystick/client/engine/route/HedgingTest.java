@@ -108,6 +108,21 @@ class HedgingTest {
         assertThat(app.changes).isEmpty();
     }
 
+    /** Each acknowledgement follows its hedge closely, but comes from the home. */
+    @Test
+    void aStandbyThatWasNotHeardWinsNothing() {
+        warmUp();
+        exchange.runFor(10_000);
+        exchange.nodes.stream().skip(1).forEach(node -> node.isFrozen = true);
+        exchange.orderingMillis = partition -> 550;
+        publish(0);
+        exchange.orderingMillis = partition -> 300;
+        publish(0);
+
+        assertThat(state().hedges()).isPositive();
+        assertThat(app.changes).isEmpty();
+    }
+
     @Test
     void twoLateLeadersDoNotConfirmEachOthersHedges() {
         exchange.createTopic("third", 1);

@@ -67,6 +67,24 @@ class StartOfAClientTest {
     }
 
     @Test
+    void aPreparedPublisherHoldsStandbysBeforeItsFirstMessage() {
+        exchange.await(app.engine.prepareToPublish(TOPIC));
+        exchange.runFor(60_000);
+
+        assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
+    /** A publisher with a named ID has a quorum date its start before it signs, and asks its home to collect their answers. */
+    @Test
+    void aFirstMessageWaitsForAFrozenHomeNoLongerThanAnyOther() {
+        exchange.await(app.engine.prepareToPublish(TOPIC));
+        exchange.runFor(60_000);
+        exchange.home().isFrozen = true;
+
+        assertThat(exchange.runUntil(app.publisher().send(text("first"))::isDone)).isLessThan(250);
+    }
+
+    @Test
     void twoLiarsCannotVouchForAWrongClock() {
         app.clockErrorMillis = 86_400_000;
         exchange.nodes.subList(0, 2).forEach(liar -> liar.clockErrorMillis = app.clockErrorMillis);
