@@ -325,7 +325,10 @@ class AdmissionControllerTest {
         for (int i = 0; i < 100; i++) {
             node.connect(node.guest).publish(stuck);
         }
-        assertThat(node.submitted).hasSizeLessThan(10);
+        AdmissionSizes sizes = AdmissionSizes.DEFAULT;
+        assertThat(node.submitted)
+                .as("one member's floor and burst, which the last slice may overdraw")
+                .hasSizeLessThanOrEqualTo((sizes.memberFloorBytes() + sizes.burstBytes()) / 100_000 + 1);
         node.submitted.clear();
 
         node.connect(node.customs).publish(node.slice(node.customs, HEALTHY, 0, "release"));

@@ -767,6 +767,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     @Override
+    public void onMemberMissed(Link standby) {
+        hedge.onMemberMissed(standby);
+    }
+
+    @Override
     public void onRouteChanged() {
         if (route.writer() == null) {
             // A member that lost its quorum for a moment has dropped what it held.

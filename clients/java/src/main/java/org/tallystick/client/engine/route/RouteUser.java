@@ -16,6 +16,9 @@ public interface RouteUser {
     /** A message that answers no question, from any of the route's links. */
     void onMessage(Link link, ToClient message) throws InvalidProofException;
 
+    /** This standby misses the member in use, which answers pings all the same. It may be cut off from its peers, and not say so. */
+    default void onMemberMissed(Link standby) {}
+
     /** The only member that the client may use has lied. */
     default void onBadData(ClientException error) {}
 

@@ -116,6 +116,26 @@ class HeldStandbysTest {
     }
 
     @Test
+    void aHomeThatAnswersPingsButIsMissedByItsPeersLosesTheFirstHedge() {
+        exchange.home().hears = message -> message instanceof ToNode.Publish ? null : message;
+        standbys().get(1).misses(HOME);
+
+        assertThat(publish()).isLessThan(300);
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
+    void aFalseNoticeIsForgottenWithTheNextPromptAcknowledgement() {
+        standbys().get(1).misses(HOME);
+        exchange.runFor(200);
+        publish();
+        exchange.orderingMillis = partition -> 300;
+        publish();
+
+        assertThat(standbys()).allMatch(node -> node.received.isEmpty());
+    }
+
+    @Test
     void falseNoticesCostOnePingASecond() {
         var heard = new ArrayList<ToNode>();
         exchange.home().hears = message -> heard.add(message) ? message : null;
