@@ -285,6 +285,33 @@ class AdmissionControllerTest {
         assertThat(node.submitted.getFirst().submission().header()).isEqualTo(release.header());
     }
 
+    /** Each of the crowd sends once, and together they send more than fits. */
+    @Test
+    void aCrowdOfQuietPublishersDoesNotStarveABusyOne() {
+        bytesPerMicro = 2;
+        var busy = new Sender(node.bank, 20_000, 50 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        for (int i = 0; i < 400; i++) {
+            new Sender(node.newApp(0, "desk-" + i), 50_000, 100L * SECONDS, HEALTHY);
+            runFor(20 * MILLIS);
+        }
+
+        assertThat(busy.unanswered() * busy.gapMicros).isLessThan(3L * SECONDS);
+    }
+
+    @Test
+    void aStallLeavesAMembersCreditsAsTheyWere() {
+        new Sender(node.bank, 20_000, 2 * MILLIS, HEALTHY);
+        runFor(10 * SECONDS);
+        long before = gauge("credit-bytes");
+        senders.clear();
+        runFor(20 * SECONDS);
+        new Sender(node.bank, 20_000, 2 * MILLIS, HEALTHY);
+        runFor(10 * MILLIS);
+
+        assertThat(gauge("credit-bytes")).isGreaterThan(before * 3 / 4);
+    }
+
     @Test
     void aFrozenLeaderDoesNotUseUpAMembersCredits() {
         IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 20_000, 100 * MILLIS, FROZEN));

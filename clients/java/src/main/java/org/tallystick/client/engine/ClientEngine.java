@@ -224,9 +224,9 @@ public final class ClientEngine {
                 name,
                 routes.requestDeadline(),
                 topic -> topics.publishing.prepare(topic, () -> {
- topic.groups().forEach(group -> routes.main(group).keepReady());
- onFound(topic, result);
- }),
+                    topic.groups().forEach(group -> routes.main(group).keepReady());
+                    onFound(topic, result);
+                }),
                 result::completeExceptionally);
         return result.thenRun(() -> {});
     }

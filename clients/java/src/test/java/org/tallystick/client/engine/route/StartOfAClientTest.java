@@ -81,7 +81,8 @@ class StartOfAClientTest {
         exchange.runFor(60_000);
         exchange.home().isFrozen = true;
 
-        assertThat(exchange.runUntil(app.publisher().send(text("first"))::isDone)).isLessThan(250);
+        assertThat(exchange.runUntil(app.publisher().send(text("first"))::isDone))
+                .isLessThan(250);
     }
 
     @Test
