@@ -299,6 +299,24 @@ class AdmissionControllerTest {
         assertThat(busy.unanswered() * busy.gapMicros).isLessThan(3L * SECONDS);
     }
 
+    /** It sends a 25th of the group's traffic, and comes just as a failover makes every slice late. */
+    @Test
+    void aBusyPublisherThatHasMovedHereIsNotTakenForAFlood() {
+        bytesPerMicro = 200;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        Runnable tenMillis = () -> {
+            node.certifyRange(ELSEWHERE, 1, 1_000_000);
+            runFor(10 * MILLIS);
+        };
+        IntStream.range(0, 700).forEach(_ -> tenMillis.run());
+        distanceMicros = 200 * MILLIS;
+        var moved = new Sender(node.bank, 38_000, 10 * MILLIS, HEALTHY);
+        IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 8_000, 20 * MILLIS, HEALTHY));
+        IntStream.range(0, 300).forEach(_ -> tenMillis.run());
+
+        assertThat(moved.unanswered() * moved.gapMicros).isLessThan(300L * MILLIS);
+    }
+
     @Test
     void aStallLeavesAMembersCreditsAsTheyWere() {
         new Sender(node.bank, 20_000, 2 * MILLIS, HEALTHY);
