@@ -305,13 +305,12 @@ class AdmissionControllerTest {
         bytesPerMicro = 200;
         new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         Runnable tenMillis = () -> {
-            node.certifyRange(ELSEWHERE, 1, 1_000_000);
+            node.certifyRange(ELSEWHERE, 2, 1_000_000);
             runFor(10 * MILLIS);
         };
         IntStream.range(0, 700).forEach(_ -> tenMillis.run());
-        distanceMicros = 200 * MILLIS;
-        var moved = new Sender(node.bank, 38_000, 10 * MILLIS, HEALTHY);
-        IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 8_000, 20 * MILLIS, HEALTHY));
+        distanceMicros = 150 * MILLIS;
+        var moved = new Sender(node.bank, 78_000, 10 * MILLIS, HEALTHY);
         IntStream.range(0, 300).forEach(_ -> tenMillis.run());
 
         assertThat(moved.unanswered() * moved.gapMicros).isLessThan(300L * MILLIS);

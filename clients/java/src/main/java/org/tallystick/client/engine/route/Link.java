@@ -298,12 +298,6 @@ public final class Link implements Network.Receiver {
         }
     }
 
-    /** Like {@link #ping}, but also shortens the wait for one that is unanswered. */
-    void hurry(long allowedMicros) {
-        ping(allowedMicros);
-        pongDueMicros = Math.min(pongDueMicros, scheduler.now() + allowedMicros);
-    }
-
     /** {@link Scheduler#NEVER} unless a ping is unanswered. */
     long pongDueMicros() {
         return pongDueMicros;

@@ -63,6 +63,19 @@ class HeldStandbysTest {
     }
 
     @Test
+    void anEarlierPauseOfTheClientDoesNotDelayThat() {
+        var sent = publisher.send(text("trade"));
+        exchange.runFor(0);
+        exchange.starveClientsFor(1_000);
+        exchange.await(sent);
+        exchange.runFor(200);
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> app.member != HOME)).isLessThan(35);
+    }
+
+    @Test
     void aHomeThatWasJustHeardIsLeftOnlyAfterTheUsualSilence() {
         publish();
 

@@ -74,6 +74,15 @@ class StartOfAClientTest {
         assertThat(exchange.connectionsAccepted()).isEqualTo(3);
     }
 
+    @Test
+    void itDoesSoSoonAfterASlowStart() {
+        exchange.home().handshakeHops = 900;
+        exchange.await(app.engine.prepareToPublish(TOPIC));
+        exchange.runFor(7_000);
+
+        assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
     /** A publisher with a named ID has a quorum date its start before it signs, and asks its home to collect their answers. */
     @Test
     void aFirstMessageWaitsForAFrozenHomeNoLongerThanAnyOther() {
