@@ -32,7 +32,8 @@ final class Doubt {
     }
 
     void begin() {
-        // A node that has stopped reading this client still sends a pong in each usual wait, so the silence must last that long.
+        // A node that has stopped reading this client still sends a pong in each usual wait, so the silence must last
+        // that long.
         long waitMicros = isCredible
                 ? Math.max(MISSED_MICROS, doubted.heardAtMicros() + QUIET_MICROS - scheduler.now())
                 : QUIET_MICROS;
