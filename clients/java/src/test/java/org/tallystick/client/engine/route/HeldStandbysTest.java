@@ -63,6 +63,19 @@ class HeldStandbysTest {
     }
 
     @Test
+    void anEarlierPauseOfTheClientDoesNotDelayThat() {
+        var sent = publisher.send(text("trade"));
+        exchange.runFor(0);
+        exchange.starveClientsFor(1_000);
+        exchange.await(sent);
+        exchange.runFor(200);
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> app.member != HOME)).isLessThan(35);
+    }
+
+    @Test
     void aHomeThatWasJustHeardIsLeftOnlyAfterTheUsualSilence() {
         publish();
 
@@ -113,6 +126,26 @@ class HeldStandbysTest {
         exchange.nodes.forEach(node -> node.misses(second));
 
         assertThat(exchange.runUntil(() -> app.member != second)).isLessThan(1_000);
+    }
+
+    @Test
+    void aHomeThatAnswersPingsButIsMissedByItsPeersLosesTheFirstHedge() {
+        exchange.home().hears = message -> message instanceof ToNode.Publish ? null : message;
+        standbys().get(1).misses(HOME);
+
+        assertThat(publish()).isLessThan(300);
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
+    void aFalseNoticeIsForgottenWithTheNextPromptAcknowledgement() {
+        standbys().get(1).misses(HOME);
+        exchange.runFor(200);
+        publish();
+        exchange.orderingMillis = partition -> 300;
+        publish();
+
+        assertThat(standbys()).allMatch(node -> node.received.isEmpty());
     }
 
     @Test
