@@ -9,6 +9,7 @@ import org.tallystick.faults.lies.Dice;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** Loses more disks of one group than it can bear, and has the members recover, while the storm goes on around them. */
@@ -76,19 +77,14 @@ final class RandomRecoveries {
                 .filter(machine -> !machine.storage().isImpaired())
                 .toList();
         int spare = group.honest().size() - group.context().quorum();
-        int room = mayLose
-                ? unimpaired.size()
-                : unimpaired.size() - group.context().maxFaulty() - 1;
-        // Any quorum holds one of the f + 1 honest members that are neither lost nor missing.
+        int room = mayLose ? unimpaired.size() : unimpaired.size() - keepers();
         room = Math.max(0, room);
         int missingCount = dice.chance(0.3) ? dice.nextInt(Math.min(spare, room) + 1) : 0;
         int lostCount = dice.chance(0.7) ? room - missingCount : dice.nextInt(room - missingCount + 1);
         if (mayLose && dice.chance(0.6)) {
             lostCount = Math.max(0, lostCount - dice.nextInt(1, group.context().maxFaulty() + 1));
         }
-        if (mayLose
-                && unimpaired.size() - missingCount - lostCount
-                        <= group.context().maxFaulty()) {
+        if (mayLose && unimpaired.size() - missingCount - lostCount < keepers()) {
             members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
         }
         List<SimulatedMachine> missing = unimpaired.subList(0, missingCount);
@@ -102,6 +98,16 @@ final class RandomRecoveries {
         boolean goesOn = recover(missing);
         storm.setLosingDisks(true);
         return goesOn;
+    }
+
+    /**
+     * So many honest members are neither lost nor missing that any quorum holds one of them, also one from before the last new seat. Among
+     * 3f + 1 founders that is f + 1.
+     */
+    private int keepers() {
+        int size = group.context().size();
+        int sizeBefore = Math.max(size - 1, group.context().founders().size());
+        return size - SimulatedMembers.quorumOf(sizeBefore) + 1;
     }
 
     /** Up to f of the survivors miss the last batches before the disks are lost, so that few hold those. */

@@ -46,7 +46,7 @@ final class RandomSecrets {
     private @Nullable Topic topic;
     private boolean isChanging;
     private boolean needsEnoughReaders;
-    private boolean hasEnoughReaders;
+    private int readersListed;
     private int messages;
     private int revocations;
 
@@ -179,7 +179,7 @@ final class RandomSecrets {
     /** An app needs one reader's node for each new key. So progress is owed only once the list has more members than can fail. */
     void listEnoughReaders() {
         needsEnoughReaders = true;
-        if (!hasEnoughReaders) {
+        if (readersListed <= exchange.context().maxFaulty()) {
             restateReaders();
         }
     }
@@ -188,11 +188,11 @@ final class RandomSecrets {
     private AppSet drawReaders() {
         var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
         readers.addAll(dice.someOf(founders.members(), dice.oneOf(List.of(0.0, 0.5))));
-        int maxFaulty = founders.roster().group(0).maxFaulty();
+        int maxFaulty = exchange.context().maxFaulty();
         while (needsEnoughReaders && readers.size() <= maxFaulty) {
             readers.add(dice.nextInt(founders.size()));
         }
-        hasEnoughReaders = readers.size() > maxFaulty;
+        readersListed = readers.size();
         return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
     }
 

@@ -63,7 +63,11 @@ class CandidateTest extends SevenMemberStory {
                 } else {
                     CandidateAnswer answer = liars.getOrDefault(member, question -> truthOf(member, question))
                             .apply(next.getValue());
-                    candidate.onAnswer(member, answer.verify(new Verifier(roster), 0), micros);
+                    candidate.onAnswer(
+                            member,
+                            answer.verify(
+                                    new Verifier(roster, exchange.context().signatures()), 0),
+                            micros);
                 }
             }
         }
@@ -174,6 +178,8 @@ class CandidateTest extends SevenMemberStory {
         var answer = new CandidateAnswer.Batches(
                 List.of(new SuppliedRange(null, new CertifiedRange(range.batches(), other.certificate()))));
 
-        assertThatThrownBy(() -> answer.verify(new Verifier(roster), 0)).isInstanceOf(InvalidProofException.class);
+        assertThatThrownBy(() ->
+                        answer.verify(new Verifier(roster, exchange.context().signatures()), 0))
+                .isInstanceOf(InvalidProofException.class);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.trust.EpochProof;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -58,9 +59,6 @@ public final class Core {
 
     private int keysRetiredUpTo;
 
-    /** The governance log's last batch at the start, which may be an enactment. */
-    private @Nullable CertifiedRange storedEnactment;
-
     /** It calls none of the last three until {@link #restore}, so they may be made after it. */
     public Core(
             Environment env,
@@ -108,18 +106,6 @@ public final class Core {
     /** Call it once, first, with the state that the constructor was given. */
     public void restore(RecoveredState recovered) {
         partitions.restore(recovered);
-        for (RecoveredPartition stored : recovered.partitions()) {
-            QuorumProof lock = stored.lock();
-            if (lock != null
-                    && lock.phase() == Phase.ATTEST
-                    && !recovered.governance().isEmpty()
-                    && lock.leaf()
-                            .batchHash()
-                            .equals(recovered.governance().getLast().hash())) {
-                storedEnactment =
-                        new CertifiedRange(List.of(recovered.governance().getLast()), lock);
-            }
-        }
         recovered.witnessed().forEach(counters::restore);
         if (follower != null) {
             follower.onSynced(partitions.governanceHeight());
@@ -131,14 +117,17 @@ public final class Core {
     }
 
     /**
-     * A recovery can store the certificate of an enactment that only a liar had, and that no roster holds. Call it in the first turn,
-     * since it may end the replica.
+     * A replica ends before it has stored the certificate of a new seat, and would take no slice until that had been made again. But its
+     * roster holds it. Call it in the first turn.
      */
-    public void learnOfStoredEnactment() {
-        if (storedEnactment != null) {
-            epochs.onCertified(storedEnactment.last(), storedEnactment::certificate);
-            storedEnactment = null;
-            retireKeys();
+    public void takeProofOfResize() {
+        int epoch = seat.generation().firstEpoch();
+        Partition governance = partitions.get(Catalog.GOVERNANCE_PARTITION);
+        if (epoch > 0 && governance != null && !recovery().isHalted()) {
+            EpochProof proof = EpochProof.chainOf(seat.roster()).get(epoch - 1);
+            if (proof.batch().follows(governance.chain.certified())) {
+                certification.adopt(governance, new CertifiedRange(List.of(proof.batch()), proof.certificate()), null);
+            }
         }
     }
 

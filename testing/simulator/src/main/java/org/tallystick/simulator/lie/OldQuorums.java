@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
@@ -71,8 +72,9 @@ public final class OldQuorums {
             for (int i = 0; i < envelope.statements().size(); i++) {
                 if (envelope.statements().get(i) instanceof Statement.Vote vote
                         && vote.leaves().equals(LeafSet.ALL)
-                        && byBundle.get(vote.bundle()) instanceof Round round) {
-                    round.votes
+                        && byBundle.containsKey(vote.bundle())) {
+                    Objects.requireNonNull(byBundle.get(vote.bundle()))
+                            .votes
                             .computeIfAbsent(vote.phase(), _ -> new TreeMap<>())
                             .put(from.member(), new SignedVote(LeafSet.ALL, envelope.proofOf(i)));
                 }
