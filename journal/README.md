@@ -89,6 +89,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) | Apps hold no lasting secret. The readers' nodes hand out a chain of keys, which each revocation moves on. | Amended by [handed-keys-under-attack](handed-keys-under-attack.md) |
 | [handed-keys-under-attack](handed-keys-under-attack.md) | A step counts from its batch's end, a waiting reader says why and reads on, and a publisher that may not read tries every step. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
+| [admitting-a-member](admitting-a-member.md) | A proof is judged by the members of its own view, a client asks for its quorum each time, and `tally` refuses only on the word of more than f. | Holds |
 | [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |

@@ -34,6 +34,8 @@ class Feature:
         self.rig = rig
         self.topics: list[tuple[str, int, int]] = []
         self.steps: dict[str, Callable[[], object]] = {}
+        self.lying_steps: Sequence[str] = ()
+        self.company: Sequence[Feature] = ()  # All those of the story.
 
     def begin(self) -> None:
         """The topics exist."""
@@ -510,6 +512,7 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
     rig.client("numbered.0", "numbered", who=5000, instance=5000, topics="long0", rate="side")
     clerk = Clerk(rig, pause=60)
     for feature in features:
+        feature.company = features
         feature.begin()
     await_acks(rig, KAFKA_PARTITIONS)
     for turn, step in enumerate(order):
@@ -518,7 +521,8 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
             clerk.done.set()
             clerk.thread.join()
         if lying:
-            rig.lie([rig.random.choice(["tamper", "stale"]), rig.random.choice(LIES)] if step in LYING_STEPS else [])
+            lies = step in LYING_STEPS or any(step in feature.lying_steps for feature in features)
+            rig.lie([rig.random.choice(["tamper", "stale"]), rig.random.choice(LIES)] if lies else [])
         if step in RECOVERIES:
             recovery(rig, step, features)
         else:

@@ -3,7 +3,7 @@ import re
 from pathlib import Path
 from time import sleep
 from typing import Any, Sequence
-from rig import Rig, ALL, QUORUM, together
+from rig import Rig, ALL, quorum, together
 from scenarios import pick
 
 TOPICS = [("kafka", 4, 0), ("long0", 8, 0), ("long1", 1, 0), ("short", 4, 15)]
@@ -80,7 +80,7 @@ def sign(rig: Rig, folder: Path, members: Sequence[int], *options: Any) -> str:
     """A quorum of these members signs. Returns all that they were shown."""
     if rig.tally("recover", "sign", folder, *rig.authority(members[0]), *options, "--check")[0]:
         together(lambda m: rig.must("recover", "supply", rig.folders[m] / "node.json", folder), members)
-    signers = pick(rig, QUORUM, members)
+    signers = pick(rig, quorum(), members)
     return "".join(together(lambda m: rig.must("recover", "sign", folder, *rig.authority(m), *options), signers))
 
 
@@ -111,7 +111,7 @@ def change_node_key(rig: Rig, m: int, on_new_machine: bool) -> None:
     )
     if not on_new_machine:
         rig.configure(m, nextKeys=key.name)
-    others = pick(rig, QUORUM - 1, [other for other in rig.honest() if other != m])
+    others = pick(rig, quorum() - 1, [other for other in rig.honest() if other != m])
     number = rig.decide([m, *others], "node", key.with_suffix(".pub"))
     with rig.fault("new-machine" if on_new_machine else "new-keys", m, halts=True):
         if on_new_machine:

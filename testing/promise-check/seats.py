@@ -1,10 +1,11 @@
 """Four members admit others by docs/guides/members.md, under load, with as many liars as each size bears."""
-import json, threading
+import functools, json, shutil, threading
 from time import sleep
-from typing import Callable
-from operators import await_acks, calm, kafka, light, lines, read_lines
+from typing import Any, Callable
+from features import ColdHistory, Encryption, Feature, journey, recovery
+from operators import await_acks, lines, read_lines
 from rig import Rig, Verdict, ALL, most_faulty, now, quorum, replace
-from scenarios import LIES, pick
+from scenarios import pick
 
 FIRST_PORT = 20000  # Below those that the system hands out.
 
@@ -21,6 +22,9 @@ def prepare(rig: Rig) -> int:
     rig.must("roster", "member", folder.name, folder / "node.pub", *signed)
     settings = json.loads((rig.folders[0] / "node.json").read_text())
     replace(folder / "node.json", json.dumps(settings | dict(member=folder.name, httpListen=http, joining=True)))
+    if "cold" in settings:
+        (folder / "cold").mkdir()
+        shutil.copy(rig.folders[0] / "cold.key", folder)
     rig.enrol(folder.name, {"peerAddress": peer, "clientAddress": client})
     return m
 
@@ -40,11 +44,10 @@ def await_epoch(rig: Rig, members: list[int], epoch: int) -> None:
         sleep(0.02)
 
 
-def admit(rig: Rig, cut: str) -> None:
+def admit(rig: Rig, m: int, cut: str) -> None:
     """The power fails at the point that `cut` names."""
-    m = prepare(rig)
     everybody = [*ALL, m]
-    epoch = m - 3
+    epoch = json.loads(rig.roster.read_text())["epoch"] + 1
     number = rig.decide(pick(rig, quorum(m), rig.honest()), "seat", rig.folders[m] / "member")
     rig.start([m])
     if cut == "joining":
@@ -94,37 +97,54 @@ def admit(rig: Rig, cut: str) -> None:
     rig.lie(lies)
 
 
-CUTS = ("joining", "enacting", "restarting", "rekeying", "absent", "nowhere")
+class Seats(Feature):
+    """Each of its steps admits one member, and is named for the point at which the power fails."""
+
+    def __init__(self, rig: Rig) -> None:
+        super().__init__(rig)
+        rig.heap = ["-Xms256m", "-Xmn128m", "-Xmx768m"]
+        cuts = ("joining", "enacting", "restarting", "rekeying", "absent", "nowhere")
+        self.steps = {cut: functools.partial(self.step, cut) for cut in cuts}
+        self.lying_steps = cuts
+        self.founding = rig.dir / "founding.json"
+
+    def begin(self) -> None:
+        rig = self.rig
+        self.founding.write_text(rig.roster.read_text())
+        rig.must("topic", "create", "papers", "--publishers", "*", "--readers", "*")
+        rig.must("publish", "papers", "--receipts", "before", stdin=lines("before", 5))
+
+    def step(self, cut: str) -> None:
+        """The liars of the larger roster must be fewer than signed the last recovery. Otherwise the guide has it renewed."""
+        rig = self.rig
+        m = prepare(rig)
+        trial = ("propose", "seat", rig.folders[m] / "member", "--out", rig.folders[m] / "trial")
+        if "Signing again" in rig.tally(*trial, *rig.authority(rig.honest()[0]))[1]:
+            lies = rig.told
+            rig.lie([])
+            recovery(rig, "beyond", self.company)
+            rig.await_well(ALL)
+            rig.lie(lies)
+        admit(rig, m, cut)
+
+    def finish(self) -> None:
+        rig = self.rig
+        rig.issue("newcomer", ALL[-1])
+        rig.must("publish", "papers", "--receipts", "after", *rig.as_app("newcomer"), stdin=lines("after", 5))
+        read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *rig.as_app("newcomer"))
+        rig.expect("G25", read == lines("before", 5) + lines("after", 5), read)
+        rig.must("anchor", *(rig.dir / "before").iterdir())
+        for folder in ("before", "after"):
+            text = rig.must("verify", folder, "--roster", self.founding)
+            rig.expect("G25", "NOT CONCLUSIVE" not in text, text)
 
 
-def admits(rig: Rig, to: int = 10, rate: int = 200, lying: int = 1, steps: str = "") -> Verdict:
-    """Takes the power cuts in a random order, or else steps=A+B+C."""
-    rig.faulty, rig.liars = True, set(pick(rig, lying))
-    rig.heap = ["-Xms256m", "-Xmn128m", "-Xmx768m"]
-    light(rig, rate)
-    kafka(rig, patient=True)
-    founding = rig.dir / "founding.json"
-    founding.write_text(rig.roster.read_text())
-    rig.must("topic", "create", "papers", "--publishers", "*", "--readers", "*")
-    rig.must("publish", "papers", "--receipts", "before", stdin=lines("before", 5))
-    cuts = steps.split("+") if steps else rig.random.sample(CUTS, len(CUTS))
-    while len(ALL) < to:
-        rig.lie(sorted({rig.random.choice(LIES), rig.random.choice(["equivocate", "tamper"])}) if lying else [])
-        sleep(4)
-        admit(rig, cuts[(len(ALL) - 4) % len(cuts)])
-    sleep(8)
-
-    rig.issue("newcomer", ALL[-1])
-    rig.must("publish", "papers", "--receipts", "after", *rig.as_app("newcomer"), stdin=lines("after", 5))
-    read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *rig.as_app("newcomer"))
-    rig.expect("G25", read == lines("before", 5) + lines("after", 5), read)
-    rig.expect("G25", "not conclusive" not in (text := rig.must("verify", "after", "--roster", founding)).lower(), text)
-    rig.must("anchor", *(rig.dir / "before").iterdir())
-    rig.expect(
-        "G25", "not conclusive" not in (text := rig.must("verify", "before", "--roster", rig.roster)).lower(), text
-    )
-    calm(rig)
-    return rig.finish()
+def admits(rig: Rig, **options: Any) -> Verdict:
+    return journey(rig, [Seats], **options)
 
 
-STORIES = (admits,)
+def admits_cold(rig: Rig, **options: Any) -> Verdict:
+    return journey(rig, [Encryption, ColdHistory, Seats], **options)
+
+
+STORIES = (admits, admits_cold)

@@ -3,12 +3,12 @@ import threading
 from time import sleep
 from typing import Callable
 from operators import calm, change_node_key, light, lines, read_lines, record, recover, report
-from rig import Rig, Verdict, ALL, F, QUORUM, now, together
+from rig import Rig, Verdict, ALL, most_faulty, now, quorum, together
 from scenarios import LIES, Mixed, pick, with_liars
 
 
 def some(rig: Rig) -> list[int]:
-    return pick(rig, rig.random.choice([1, F, F + 1, len(ALL)]))
+    return pick(rig, rig.random.choice([1, most_faulty(), most_faulty() + 1, len(ALL)]))
 
 
 def one(rig: Rig) -> int:
@@ -42,7 +42,7 @@ def torn(rig: Rig) -> None:
 
 def beyond(rig: Rig) -> None:
     """One member too many loses its disk."""
-    with rig.fault("lost-disks", lost := pick(rig, F + 1), halts=True):
+    with rig.fault("lost-disks", lost := pick(rig, len(ALL) - quorum() + 1), halts=True):
         rig.kill(lost)
         for m in lost:
             rig.spoil(m, "empty")
@@ -56,7 +56,7 @@ def muddle(rig: Rig) -> None:
     """Nodes report one by one under load and run on. The members give that attempt up, and recover with the next number."""
     with rig.fault("muddle", halts=True):
         number = next_number(rig)
-        for m in rig.random.sample(ALL, QUORUM):
+        for m in rig.random.sample(ALL, quorum()):
             report(rig, number, [m])
             rig.start([m])
         rig.hold(8, no_quorum=True)
@@ -77,7 +77,7 @@ def mistake(rig: Rig) -> None:
 STEPS: dict[str, Callable[[Rig], None]] = {
     "crash": lambda rig: rig.crash(some(rig), 3),
     "freeze": lambda rig: rig.freeze(some(rig), 6),
-    "split": lambda rig: rig.split(pick(rig, rig.random.randint(1, F + 1)), 6),
+    "split": lambda rig: rig.split(pick(rig, rig.random.randint(1, most_faulty() + 1)), 6),
     "disk": lambda rig: rig.bad_disks({one(rig): "empty"}),
     "backup": backup,
     "rotate": lambda rig: change_node_key(rig, one(rig), on_new_machine=False),

@@ -47,7 +47,7 @@ final class ProposalText {
                     .append(counted.voter().name())
                     .append(counted.vote().approves() ? " approved\n" : " rejected\n");
         }
-        return text.append(effect == null ? outcome(decision, state) : outlook(decision, effect, catalog))
+        return text.append(effect == null ? outcome(decision, state, catalog) : outlook(decision, effect, catalog))
                 .append('\n')
                 .toString();
     }
@@ -83,10 +83,14 @@ final class ProposalText {
                 + ", a member can run: tally proposal approve " + decision.number() + " --authority FILE";
     }
 
-    private static String outcome(Decision decision, Decision.State state) {
+    private static String outcome(Decision decision, Decision.State state, Catalog catalog) {
         return switch (state) {
             case APPROVED ->
-                "It has passed, but the roster has NOT changed yet, and the old keys still count.\nBefore "
+                "It has passed, but the roster has NOT changed yet"
+                        + (SeatChangeBuilder.newSeatIn(decision.motion(), catalog.roster()).isPresent()
+                                ? ". The newcomer's nodes can now fetch the history, with \"joining\": true."
+                                : ", and the old keys still count.")
+                        + "\nBefore "
                         + time(decision.motion().expiresAtMillis()) + ", run: tally roster enact " + decision.number();
             case ENACTED ->
                 "It took effect at governance height " + decision.height() + "."

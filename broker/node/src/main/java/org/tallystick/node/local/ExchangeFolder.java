@@ -26,11 +26,17 @@ public final class ExchangeFolder {
 
     private final Path path;
     private final Roster roster;
+    private final int size;
     private final Map<Integer, SigningKey> authorities = new ConcurrentHashMap<>();
 
     ExchangeFolder(Path path, Roster roster) {
         this.path = path.toAbsolutePath().normalize();
         this.roster = roster;
+        int here = roster.seatHistory().founders().size();
+        while (here < roster.members().size() && Files.exists(configFile(here))) {
+            here++;
+        }
+        size = here;
     }
 
     public static boolean exists(Path path) {
@@ -54,8 +60,9 @@ public final class ExchangeFolder {
         return roster;
     }
 
+    /** How many members have their files here. One that has joined since the founding may run elsewhere. */
     public int size() {
-        return roster.members().size();
+        return size;
     }
 
     /** Nodes are numbered group by group, so in group 0 a node's number is its member's. */

@@ -1,5 +1,6 @@
 package org.tallystick.client.audit;
 
+import org.tallystick.ledger.roster.Group;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -232,7 +233,7 @@ public final class Auditor {
                         member,
                         proof,
                         roster(),
-                        onlyMember == null ? roster().members().size() : 1);
+                        onlyMember == null ? Group.MAX_SIZE : 1);
             }
         }
     }

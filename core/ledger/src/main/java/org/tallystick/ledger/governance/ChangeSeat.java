@@ -28,7 +28,7 @@ public record ChangeSeat(SeatChange change) implements Change {
     static final int TYPE = 32;
 
     static final String NEEDS_FOURTH_LEVEL =
-            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level`";
+            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level 4`";
 
     /** A proposal for a later one was malformed there, and so took no number. */
     private static final int LAST_EPOCH_OF_FIRST_LEVEL = 1000;
