@@ -43,6 +43,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
+| [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds |
 | [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 | [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |

@@ -8,4 +8,4 @@
 
 **Fix.** Up to a least age, level 2 aged marks in that one's strides, so only such a stride is taken from that part of their age. Without a least age, all that level 2 counted is still taken back, but the time that the voters have watched since the last checkpoint counts.
 
-**Test.** `AgesAtTheVoteTest`.
+**Test.** `AgesAtTheUpgradeTest`.

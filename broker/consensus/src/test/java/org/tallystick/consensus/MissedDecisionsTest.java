@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -21,13 +20,10 @@ import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 
 /** A following group is away while group 0 decides something. It then needs a while to hear from group 0 again. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class MissedDecisionsTest {
     private static final int GROUP = 1;
     private static final int PARTITION = 2;
@@ -35,17 +31,15 @@ class MissedDecisionsTest {
 
     private final MemoryExchange exchange;
 
-    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
-    private final long uncountedMicros;
+    /** No outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private static final long UNCOUNTED_MICROS = 90 * SECOND;
 
-    MissedDecisionsTest(int level) {
-        exchange = MemoryExchange.atLevel(level, 2);
-        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
+    MissedDecisionsTest() {
+        exchange = new MemoryExchange(2);
         exchange.govern(new CreateTopic("topic", 2, BRIEF, false, 2));
         node(0).submit(message(0));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
-        // At level 2 an outage counts towards a retention only if the records have seen as long a one before.
-        // Both include the further minute for which a trim waits after a restart.
+        // An earlier outage, which includes the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.happensWithin(110 * SECOND, () -> false);
         IntStream.range(0, MEMBERS)
@@ -61,7 +55,7 @@ class MissedDecisionsTest {
         decide(new SetRetention("topic", Retention.DEFAULT));
 
         comeBack(restarts);
-        exchange.happensWithin(15 * SECOND + uncountedMicros, () -> false);
+        exchange.happensWithin(15 * SECOND + UNCOUNTED_MICROS, () -> false);
         exchange.hearsParent = _ -> true;
         exchange.runFor(15 * SECOND);
 
@@ -77,7 +71,7 @@ class MissedDecisionsTest {
         exchange.runFor(40 * SECOND);
 
         exchange.network = (_, _, _) -> true;
-        exchange.happensWithin(uncountedMicros, () -> false);
+        exchange.happensWithin(UNCOUNTED_MICROS, () -> false);
         exchange.hearsParent = _ -> true;
 
         assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
@@ -91,7 +85,7 @@ class MissedDecisionsTest {
         decide(new SetRetention("topic", Retention.DEFAULT));
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 100_000);
-        exchange.happensWithin(uncountedMicros, () -> false);
+        exchange.happensWithin(UNCOUNTED_MICROS, () -> false);
         exchange.hearsParent = _ -> true;
 
         assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
@@ -102,7 +96,7 @@ class MissedDecisionsTest {
         comeBack(true);
         exchange.hearsParent = _ -> true;
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+        assertThat(exchange.happensWithin(10 * SECOND + UNCOUNTED_MICROS, this::isTrimmed))
                 .isTrue();
     }
 

@@ -8,8 +8,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
@@ -21,7 +19,6 @@ import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
@@ -46,16 +43,6 @@ class PublisherLimitsTest {
         assertThat(isPrepared(5, expiringIn(5, 1))).isTrue();
         assertThat(isPrepared(9, expiringIn(9, life))).isTrue();
         assertThat(isPrepared(13, expiringIn(13, 24 * life))).isTrue();
-    }
-
-    @Test
-    void atLevelOneAnIdMayExpireOnlyAnHourAhead() {
-        group.createPartitions(1);
-        long life = Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
-        PublisherId id = expiringIn(1, life).getFirst().header().publisher();
-
-        assertThat(id.isValidAt(group.wallMillis(), FormatLevel.FIRST)).isTrue();
-        assertThat(id.isValidAt(group.wallMillis() - 1, FormatLevel.FIRST)).isFalse();
     }
 
     @Test
@@ -138,7 +125,7 @@ class PublisherLimitsTest {
     @Test
     void appsThatFillTheirMembersBudgetInTheGovernanceLogLeaveItsCourierRoom() {
         var rows = new SequenceTable(List.of());
-        var budget = new RowBudget(rows, SequenceTable.NEXT, _ -> 4, true, FormatLevel.LATEST);
+        var budget = new RowBudget(rows, SequenceTable.NEXT, _ -> 4, true);
         PublicKeys keys = group.publisher(0).app().keys();
 
         assertThat(Stream.of("a", "a", "a", "b", "b", "c", Courier.NAME, Courier.NAME, Courier.NAME)
@@ -146,22 +133,20 @@ class PublisherLimitsTest {
                 .containsExactly(true, true, false, true, true, false, true, true, false);
     }
 
-    /** CORE-203. A log of level 2 keeps its verdicts. */
-    @ParameterizedTest
-    @CsvSource({"2, 16, 16, 0, 0", "3, 14, 2, 2, 14"})
-    void oneCredentialGetsHalfOfItsMembersRowsHoweverManyAreAppWide(
-            int level, int appWide, int named, int ofNextKey, int ofOtherApp) {
-        var budget = new RowBudget(new SequenceTable(List.of()), SequenceTable.NEXT, _ -> 32, false, level);
+    /** CORE-203. */
+    @Test
+    void oneCredentialGetsHalfOfItsMembersRowsHoweverManyAreAppWide() {
+        var budget = new RowBudget(new SequenceTable(List.of()), SequenceTable.NEXT, _ -> 32, false);
         var stolen = new AppId(LIAR, "a", group.publisher(0).app().keys());
         PublicKeys nextKeys = PrivateKeys.generate(new Random(5)).publicKeys();
 
         assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n, PublisherId.APP_WIDE)))
-                .isEqualTo(appWide);
-        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n))).isEqualTo(named);
+                .isEqualTo(14);
+        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n))).isEqualTo(2);
         assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "a", nextKeys), n)))
-                .isEqualTo(ofNextKey);
+                .isEqualTo(2);
         assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "b", nextKeys), n)))
-                .isEqualTo(ofOtherApp);
+                .isEqualTo(14);
     }
 
     private static long rowsTaken(RowBudget budget, IntFunction<PublisherId> ids) {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -27,15 +26,12 @@ import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 100 s later. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class UncertifiedDecisionTest {
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
@@ -43,18 +39,16 @@ class UncertifiedDecisionTest {
 
     private final MemoryExchange exchange;
 
-    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
-    private final long uncountedMicros;
+    /** No outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private static final long UNCOUNTED_MICROS = 90 * SECOND;
 
-    UncertifiedDecisionTest(int level) {
-        exchange = MemoryExchange.atLevel(level, 1);
-        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
+    UncertifiedDecisionTest() {
+        exchange = new MemoryExchange(1);
         exchange.govern(new CreateTopic("topic", 1, new Retention(25_000, Retention.UNLIMITED), false, 1));
         exchange.govern(new CreateTopic("lasting", 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
-        // At level 2 an outage counts towards a retention only if the records have seen as long a one before.
-        // Both include the further minute for which a trim waits after a restart.
+        // An earlier outage, which includes the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.happensWithin(110 * SECOND, () -> false);
         IntStream.range(0, MEMBERS)
@@ -70,7 +64,7 @@ class UncertifiedDecisionTest {
 
         cutThePower();
         exchange.network = (_, _, sent) -> !proposesDecisions(sent);
-        exchange.happensWithin(uncountedMicros, () -> false);
+        exchange.happensWithin(UNCOUNTED_MICROS, () -> false);
         assertThat(node(0).height(LOG)).isLessThan(decidedAt);
         exchange.network = (_, _, _) -> true;
 
@@ -86,7 +80,7 @@ class UncertifiedDecisionTest {
         cutThePower();
         node(governanceLeader()).isUp = false;
 
-        assertThat(exchange.happensWithin(30 * SECOND + uncountedMicros, this::isTrimmedAnywhere))
+        assertThat(exchange.happensWithin(30 * SECOND + UNCOUNTED_MICROS, this::isTrimmedAnywhere))
                 .isEqualTo(!isLengthened);
     }
 
@@ -96,7 +90,7 @@ class UncertifiedDecisionTest {
 
         cutThePower();
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+        assertThat(exchange.happensWithin(10 * SECOND + UNCOUNTED_MICROS, this::isTrimmed))
                 .isTrue();
     }
 

@@ -48,7 +48,7 @@ class UpgradeFromLevelOneTest {
     void anOldExchangeLogsItsUpgradeOnceAndUnasked() {
         restartAll(new JournalRecord.Held(old), new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 3);
     }
 
     @Test
@@ -60,7 +60,7 @@ class UpgradeFromLevelOneTest {
         exchange.govern(new CreateTopic("topic", 1));
 
         assertThat(log(GOVERNANCE).getFirst().encode()).isEqualTo(old.encode());
-        assertThat(levels(GOVERNANCE)).startsWith(1, 2).containsOnlyOnce(1);
+        assertThat(levels(GOVERNANCE)).startsWith(1, 3).containsOnlyOnce(1);
     }
 
     @Test
@@ -72,7 +72,7 @@ class UpgradeFromLevelOneTest {
                 new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)),
                 new JournalRecord.RecoveryStatus(1, counter(), bases));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 3);
         assertThat(log(GOVERNANCE).getLast().checkpoint())
                 .extracting(Checkpoint::recovery)
                 .isEqualTo(1);

@@ -7,19 +7,15 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A node that has just started, or whose clock has leapt, lets a brief retention end only a minute later (P1). That stops nothing (P8). */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class WaryTrimsTest {
     private static final int PARTITION = 1;
     private static final int LEADER = LeaderSchedule.leader(PARTITION, 0, MEMBERS);
@@ -32,8 +28,8 @@ class WaryTrimsTest {
     private final MemoryExchange exchange;
     private long sequence;
 
-    WaryTrimsTest(int level) {
-        exchange = MemoryExchange.atLevel(level, 1);
+    WaryTrimsTest() {
+        exchange = new MemoryExchange(1);
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -24,13 +23,10 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /** A topic of group 0 has had its retention lengthened, and its leader lacks that decision when the old one runs out. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class WithheldDecisionTest {
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
@@ -38,12 +34,11 @@ class WithheldDecisionTest {
 
     private final MemoryExchange exchange;
 
-    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
-    private final long uncountedMicros;
+    /** No outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private static final long UNCOUNTED_MICROS = 90 * SECOND;
 
-    WithheldDecisionTest(int level) {
-        exchange = MemoryExchange.atLevel(level, 1);
-        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
+    WithheldDecisionTest() {
+        exchange = new MemoryExchange(1);
         exchange.govern(new CreateTopic("topic", 1, new Retention(25_000, Retention.UNLIMITED), false, 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
@@ -90,11 +85,11 @@ class WithheldDecisionTest {
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 60_000);
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+        assertThat(exchange.happensWithin(10 * SECOND + UNCOUNTED_MICROS, this::isTrimmed))
                 .isFalse();
     }
 
-    /** At level 2 a leap ages only records that have seen as long a one before. The retention that stays is the control. */
+    /** The retention that stays is the control. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void norIfTheyHaveBeenSuspendedBefore(boolean isLengthened) {
@@ -108,7 +103,7 @@ class WithheldDecisionTest {
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis += 100_000);
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+        assertThat(exchange.happensWithin(10 * SECOND + UNCOUNTED_MICROS, this::isTrimmed))
                 .isEqualTo(!isLengthened);
     }
 

@@ -41,7 +41,7 @@ public final class DataFolder {
             opened.push(disk);
             var random = new SecureRandom();
             // Opening the index changes its files, so first make sure that they are this node's.
-            FolderStamp.claim(disk, seat, random, FormatLevel.SECOND);
+            FolderStamp.claim(disk, seat, random, FormatLevel.LOWEST_RUN);
             // And it takes some room, which on a full disk only the drafts can give.
             ImmutableFile.deleteDrafts(disk);
             KeyValueStore index = RocksStore.open(folder.resolve(INDEX), notes);

@@ -82,7 +82,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final JournalWriter journalWriter;
     private @Nullable RecoveredState recovered;
     private boolean isClosed;
-    private int stampedLevel = FormatLevel.SECOND;
+    private int stampedLevel = FormatLevel.LOWEST_RUN;
 
     private Store(
             Disk disk,

@@ -79,7 +79,7 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     }
 
     static GroupAssignment ofALoneReader(int partitionCount, long beat) {
-        // Subscribers of format level 2 would take any partition that is added later.
+        // It holds the partitions that are added later too.
         var all = new BitSet();
         all.set(0, CreateTopic.MAX_PARTITIONS);
         return EMPTY.renewedBy(LONE_READER, beat, all, partitionCount);

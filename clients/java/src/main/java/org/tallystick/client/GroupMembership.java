@@ -69,7 +69,7 @@ final class GroupMembership {
     private final Start otherwise;
     private final Register register;
     private final SavedPositions positions;
-    private final LeaseLength leaseLength;
+    private final LeaseLength leaseLength = new LeaseLength();
     private final KafkaWatch kafkas;
     private final Thread thread;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -112,7 +112,6 @@ final class GroupMembership {
         register = registerOf(client, group, topic);
         positions = new SavedPositions(client, group, onWarning, this::requireLeases);
         kafkas = new KafkaWatch(client, group, topic);
-        leaseLength = new LeaseLength(client);
         thread = new Thread(this::run, "tallystick-group");
         thread.setDaemon(true);
         stop = thread::interrupt;

@@ -1,12 +1,10 @@
 package org.tallystick.client;
 
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.ledger.log.FormatLevel;
 
 /**
- * How long one subscriber's leases must last for all of its group to get their turns at the register. Subscribers of format level 2 take every
- * lease for one of the usual length, so longer ones wait for level 3. Only the membership's thread calls it.
+ * How long one subscriber's leases must last for all of its group to get their turns at the register.
+ * Only the membership's thread calls it.
  */
 final class LeaseLength {
     private static final Duration LONGEST = Duration.ofMinutes(2);
@@ -17,22 +15,8 @@ final class LeaseLength {
     /** Others may join before the next renewal. */
     private static final int LEAST_RIVALS = 2;
 
-    private final TallyClient client;
-    private CompletableFuture<Boolean> mayBeLonger;
-
     /** It shows the distance, and no passing stall. */
     private long quickestLookNanos = Long.MAX_VALUE;
-
-    LeaseLength(TallyClient client) {
-        this.client = client;
-        this.mayBeLonger = askForTheLevel();
-    }
-
-    private CompletableFuture<Boolean> askForTheLevel() {
-        return client.governance()
-                .readProven(catalog -> catalog.level() >= FormatLevel.THIRD)
-                .exceptionally(error -> false);
-    }
 
     void onLook(long nanos) {
         quickestLookNanos = Math.min(quickestLookNanos, nanos);
@@ -43,14 +27,6 @@ final class LeaseLength {
         long seconds = Duration.ofNanos(quickestLookNanos)
                 .multipliedBy(LOOKS_FOR_EACH_RIVAL * Math.max(LEAST_RIVALS, subscribers - 1L))
                 .toSeconds();
-        if (seconds <= PartitionLeases.LENGTH.toSeconds()) {
-            return PartitionLeases.LENGTH;
-        }
-        if (!mayBeLonger.getNow(true)) {
-            mayBeLonger = askForTheLevel();
-        }
-        return mayBeLonger.getNow(false)
-                ? Duration.ofSeconds(Math.min(seconds, LONGEST.toSeconds()))
-                : PartitionLeases.LENGTH;
+        return Duration.ofSeconds(Math.max(PartitionLeases.LENGTH.toSeconds(), Math.min(seconds, LONGEST.toSeconds())));
     }
 }

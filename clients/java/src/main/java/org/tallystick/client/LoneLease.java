@@ -22,7 +22,6 @@ final class LoneLease {
 
     private static final Duration LENGTH = Duration.ofSeconds(20);
 
-    /** Subscribers of format level 2 take every lease for one of {@link PartitionLeases#LENGTH}. */
     private static final Duration BEAT = Duration.ofSeconds(6);
 
     /** For each question and write of a renewal. Nodes that take longer renew no shared group's leases either. */

@@ -34,7 +34,6 @@ class GroupAssignmentTest {
         }
     }
 
-    /** Subscribers of format level 2 know no lone readers, and take whatever is free. */
     @Test
     void aLoneReadersEntryAlsoHoldsThePartitionsThatAreAddedLater() {
         GroupAssignment lone =

@@ -8,7 +8,7 @@ import org.tallystick.ledger.log.FormatLevel;
 
 /** The format levels that one end can speak. A connection uses the highest that both can. */
 record LevelRange(int lowest, int highest) implements Encodable {
-    static final LevelRange OWN = new LevelRange(FormatLevel.SECOND, FormatLevel.LATEST);
+    static final LevelRange OWN = new LevelRange(FormatLevel.LOWEST_RUN, FormatLevel.LATEST);
 
     LevelRange {
         MalformedException.require(lowest <= highest, "a range of levels is empty");

@@ -103,7 +103,15 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format levels 2 to 4, and the newer format levels 7 to 8");
+                .hasMessageContaining("older speaks format levels 3 to 4, and the newer format levels 7 to 8");
+    }
+
+    @Test
+    void soIsTheReleaseOfLevelTwo() throws Exception {
+        End caller = connectClaiming(new LevelRange(2, 2));
+        assertRefused(caller, Reason.WRONG_VERSION);
+        assertThat(caller.cause())
+                .hasMessageContaining("older speaks format level 2, and the newer format levels 3 to 4");
     }
 
     @Test
@@ -111,7 +119,7 @@ class LocalIdentityTest {
         End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 1, and the newer format levels 2 to 4");
+                .hasMessageContaining("older speaks format level 1, and the newer format levels 3 to 4");
     }
 
     @Test

@@ -73,7 +73,7 @@ public final class Checkpoints {
     /** True for a governance log that an earlier release has left. Its next batch is the record of the upgrade. */
     private boolean hasUnstatedLevel(Partition partition) {
         return partition.id == Catalog.GOVERNANCE_PARTITION
-                && partitions.catalog().level() < FormatLevel.SECOND;
+                && partitions.catalog().level() < FormatLevel.LOWEST_RUN;
     }
 
     /**
@@ -116,8 +116,7 @@ public final class Checkpoints {
     private record Choice(long watchedMillis, boolean isWary) {}
 
     private long watchedMillis(Partition partition, LogSummary atTip, long governanceHeight, Choice choice) {
-        if (partition.id == Catalog.GOVERNANCE_PARTITION
-                || partitions.catalog().levelFor(partition.id, governanceHeight) < FormatLevel.THIRD) {
+        if (partition.id == Catalog.GOVERNANCE_PARTITION) {
             return Checkpoint.UNWATCHED;
         }
         long watchedMillis = Math.max(0, choice.watchedMillis);

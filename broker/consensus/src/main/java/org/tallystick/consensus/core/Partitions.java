@@ -23,7 +23,6 @@ import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
@@ -160,10 +159,10 @@ public final class Partitions {
     private List<Partition> create(Batch batch) {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
-        int epochAndLevel = catalog.roster().epoch() + catalog.level();
+        int epochBefore = catalog.roster().epoch();
         List<Placement> placed = catalog.apply(batch);
         catalog.requireKnownLevel();
-        if (catalog.level() >= FormatLevel.THIRD && catalog.roster().epoch() + catalog.level() != epochAndLevel) {
+        if (catalog.roster().epoch() != epochBefore) {
             shared.holdings()
                     .countFrom(
                             catalog.roster().seatHistory().firstEpochsOfHolders(),

@@ -13,7 +13,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchOutline;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
@@ -275,11 +275,11 @@ public final class LogSummary implements Encodable {
         history.append(batch.hash());
         epoch = batch.epoch();
         long time = batch.timeMillis();
-        if (batch.level() >= FormatLevel.SECOND) {
+        if (LevelRule.AGEING_IN_STRIDES.holdsAt(batch.level())) {
             longestStepMillis = longestStepUntil(time);
             steppedMillis = time - lastCheckpointMillis;
         }
-        marksFinely = batch.level() >= FormatLevel.THIRD && batch.partition() != Catalog.GOVERNANCE_PARTITION;
+        marksFinely = LevelRule.FINE_MARKS.holdsAt(batch.level()) && batch.partition() != Catalog.GOVERNANCE_PARTITION;
         retainedByApps.addSamples(batch, totalBytes, appAndBytes);
         totalBytes += batch.sizeBytes();
         uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
@@ -294,7 +294,7 @@ public final class LogSummary implements Encodable {
         history.append(batch.hash());
         epoch = batch.epoch();
         long time = batch.timeMillis();
-        boolean agesInStrides = batch.level() >= FormatLevel.SECOND;
+        boolean agesInStrides = LevelRule.AGEING_IN_STRIDES.holdsAt(batch.level());
         trimPoints.pass(
                 agesInStrides ? gapUntil(time, checkpoint.retention(), checkpoint.watchedMillis()) : Ageing.NONE);
         isWatched = checkpoint.watchedMillis() != Checkpoint.UNWATCHED;

@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.BatchOutline;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
@@ -106,7 +106,7 @@ public final class RetainedBytes {
 
     /** It tells who held the seat. The sums of earlier levels were stored without it. */
     public static int epochOf(BatchOutline batch) {
-        return batch.level() >= FormatLevel.THIRD ? batch.epoch() : 0;
+        return LevelRule.HOLDERS_PAY_FOR_THEIR_OWN.holdsAt(batch.level()) ? batch.epoch() : 0;
     }
 
     private void add(long mark, long epoch, long payer, long bytes) {

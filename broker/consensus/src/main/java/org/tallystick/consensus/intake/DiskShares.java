@@ -6,7 +6,6 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 
@@ -35,7 +34,6 @@ public final class DiskShares {
     private static final int LEFT_TO_OTHER_APPS_DIVISOR = 7;
 
     private final long[] limitBytes;
-    private boolean hasRegisterAllowance;
     private @Nullable Catalog catalog;
 
     private final Holdings holdings;
@@ -58,7 +56,6 @@ public final class DiskShares {
 
     public void onGovernance(Catalog catalog) {
         this.catalog = catalog;
-        hasRegisterAllowance = catalog.level() >= FormatLevel.SECOND;
         for (int member = 0; member < limitBytes.length; member++) {
             limitBytes[member] =
                     catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));
@@ -138,7 +135,7 @@ public final class DiskShares {
     }
 
     private long excessBytes(Slice slice) {
-        if (hasRegisterAllowance && holdings.holdsRegisters(slice.partition())) {
+        if (holdings.holdsRegisters(slice.partition())) {
             return excessOfRegisters(memberOf(slice));
         }
         return slice.partition() == Catalog.GOVERNANCE_PARTITION

@@ -6,8 +6,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.TopicHistory;
-import org.tallystick.ledger.log.FormatLevel;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
 
@@ -43,11 +41,7 @@ public final class PublishRights {
     }
 
     public boolean allows(@Nullable TopicHistory restricted, Slice slice, long height) {
-        if (slice.expiresAtMillis() == PublisherId.APP_WIDE && catalog.levelAt(height) < FormatLevel.SECOND) {
-            return false;
-        }
         if (slice.partition() == Catalog.GOVERNANCE_PARTITION
-                && catalog.level() >= FormatLevel.THIRD
                 && Enactment.in(slice)
                         .filter(next -> next.leavesANodeToTheLeaverIn(catalog.roster()))
                         .isPresent()) {

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
-import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.SequenceTable;
@@ -15,7 +14,7 @@ import org.tallystick.ledger.log.SequenceTable;
  * out nobody's apps but its own (P6), and one credential may use half of that. In the governance log a member's {@link Courier}
  * has a budget apart from its other apps, so that they cannot keep out their own revocation.
  *
- * <p>From level 3 on, a name's app-wide rows count for each of its credentials. They outlast a stolen key, so they must leave an eighth
+ * <p>A name's app-wide rows count for each of its credentials. They outlast a stolen key, so they must leave an eighth
  * of a credential's rows to the next one.
  */
 public final class RowBudget {
@@ -30,7 +29,6 @@ public final class RowBudget {
     private final int column;
     private final IntUnaryOperator budgets;
     private final boolean isGovernance;
-    private final int level;
 
     // The rows in use, for those that have been asked about. A courier's budget is under the complement of its member's
     // number.
@@ -41,8 +39,7 @@ public final class RowBudget {
      * @param column is not 0 in the rows that count
      * @param budgets by member
      */
-    public RowBudget(SequenceTable rows, int column, IntUnaryOperator budgets, boolean isGovernance, int level) {
-        this.level = level;
+    public RowBudget(SequenceTable rows, int column, IntUnaryOperator budgets, boolean isGovernance) {
         this.rows = rows;
         this.column = column;
         this.budgets = budgets;
@@ -68,9 +65,6 @@ public final class RowBudget {
 
     private boolean hasAppRoom(PublisherId publisher, int budget) {
         RowKey key = publisher.rowKey();
-        if (level < FormatLevel.THIRD) {
-            return rowsOf(key.name(), key.signer()) < budget;
-        }
         int appWide = rowsOf(key.name(), PublisherId.APP_WIDE_SIGNER);
         int own = publisher.signer() == PublisherId.APP_WIDE_SIGNER ? 0 : rowsOf(key.name(), publisher.signer());
         return appWide + own < budget

@@ -210,7 +210,7 @@ public final class Sequences {
                 return Verdict.PASSED;
             }
             // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
-            if (!slice.isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))) {
+            if (!slice.isValidAt(timeMillis)) {
                 return Verdict.ID_NOT_VALID;
             } else if (isBarred(slice)) {
                 return Verdict.BARRED;
@@ -239,12 +239,7 @@ public final class Sequences {
                 return true;
             }
             if (budget == null) {
-                budget = new RowBudget(
-                        rows,
-                        nextColumn,
-                        budgetsFor(nextColumn, governanceHeight),
-                        topic == null,
-                        catalog.levelFor(partition, governanceHeight));
+                budget = new RowBudget(rows, nextColumn, budgetsFor(nextColumn, governanceHeight), topic == null);
             }
             return budget.admit(slice.publisher());
         }

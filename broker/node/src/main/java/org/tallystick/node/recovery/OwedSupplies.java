@@ -1,7 +1,7 @@
 package org.tallystick.node.recovery;
 
 import org.tallystick.consensus.recovery.NodeReport;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 
 /**
  * Which reports count only together with a supply. P1: a report from an empty folder says nothing of one that was moved aside, which may
@@ -18,7 +18,9 @@ final class OwedSupplies {
     /** Unless one does, other members may run a release that cannot read the newer parts of reports and supplies. */
     static boolean showsFourthLevel(NodeReport report) {
         return report.claims().stream()
-                .anyMatch(claim -> claim.head() != null && claim.head().header().level() >= FormatLevel.FOURTH);
+                .anyMatch(claim -> claim.head() != null
+                        && LevelRule.REPORTS_SHOW_THEIR_FOLDER.holdsAt(
+                                claim.head().header().level()));
     }
 
     /** The report of an empty or restored folder that has taken cold history. */

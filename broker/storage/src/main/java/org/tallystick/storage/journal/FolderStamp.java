@@ -46,7 +46,7 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         byte[] bytes = bytesOn(disk);
         FolderStamp stamp = read(disk, bytes);
         stamp.requireOwner(disk, seat);
-        stamp.raiseFor(FormatLevel.SECOND, disk, bytes);
+        stamp.raiseFor(FormatLevel.LOWEST_RUN, disk, bytes);
         return stamp;
     }
 

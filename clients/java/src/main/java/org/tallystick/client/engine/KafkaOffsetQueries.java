@@ -15,7 +15,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
@@ -136,7 +136,7 @@ public final class KafkaOffsetQueries {
         }
 
         private int markOf(Batch batch) {
-            return batch.level() < FormatLevel.FOURTH ? 0 : offsets.recoveryAt(batch.height());
+            return LevelRule.KAFKA_OFFSETS_JUMP.holdsAt(batch.level()) ? offsets.recoveryAt(batch.height()) : 0;
         }
 
         CompletableFuture<KafkaSpan.Place> placeOf(KafkaSpan span, long kafkas) {

@@ -2,7 +2,7 @@ package org.tallystick.client.model;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
@@ -66,7 +66,7 @@ public record KafkaOffsets(@Nullable KeptHead kept) {
 
     /** @param view that of any certificate which covers the batch */
     public int markAt(int level, long height, long view) {
-        return level < FormatLevel.FOURTH ? 0 : recoveryAt(height, view);
+        return LevelRule.KAFKA_OFFSETS_JUMP.holdsAt(level) ? recoveryAt(height, view) : 0;
     }
 
     /** The last recovery before the batch at this height of the present log was logged. */

@@ -14,6 +14,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 
 /**
  * The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. It numbers them as the log
@@ -131,7 +132,7 @@ final class PartitionBuffer {
      * Whether the consumer's place must be found anew. Below level 4 its offset would not show a loss, and only this buffer's subscriber can.
      */
     boolean isOutdatedBy(int recovery) {
-        return offsets != null && recovery > offsets.lastRecovery() && level >= FormatLevel.FOURTH;
+        return offsets != null && recovery > offsets.lastRecovery() && LevelRule.KAFKA_OFFSETS_JUMP.holdsAt(level);
     }
 
     private long endOfSpan() {

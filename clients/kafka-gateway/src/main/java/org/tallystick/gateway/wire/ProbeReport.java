@@ -4,7 +4,6 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 
 /**
@@ -13,12 +12,10 @@ import org.tallystick.ledger.codec.ByteWriter;
  * @param grownAtHeight the latest that any of its apps has seen. See {@link KnownTopics.Sight}
  */
 public record ProbeReport(GatewayStanding standing, long grownAtHeight) {
-    /** @throws EOFException if the stream is empty, as from a proxy whose gateway is dead */
+    /** @throws EOFException if the stream ends early, as from a proxy whose gateway is dead */
     public static ProbeReport readFrom(InputStream answer) throws IOException {
-        GatewayStanding standing = GatewayStanding.of(new DataInputStream(answer).readByte());
-        // A gateway of format level 2 ends here.
-        byte[] rest = answer.readNBytes(Long.BYTES);
-        return new ProbeReport(standing, rest.length < Long.BYTES ? 0 : new ByteReader(rest).i64());
+        var in = new DataInputStream(answer);
+        return new ProbeReport(GatewayStanding.of(in.readByte()), in.readLong());
     }
 
     byte[] encode() {

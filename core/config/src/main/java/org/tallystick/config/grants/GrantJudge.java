@@ -20,7 +20,7 @@ import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.governance.TopicKeyId;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -63,7 +63,8 @@ public record GrantJudge(Roster roster, String member, Set<Member> trustedAuthor
             int generation = id.series().generation();
             MemberKey signer = ownerKeys.get(generation);
             boolean isOfItsLevel = id.version() == TopicKeyId.Version.SINGLE
-                    || (id.step() == 0 && grant.before().level() >= FormatLevel.FOURTH);
+                    || (id.step() == 0
+                            && LevelRule.CHAINED_KEYS.holdsAt(grant.before().level()));
             if (isOfItsLevel && signer != null && grant.signed().isSignedBy(signer, exchange(), topic.name())) {
                 trusted.add(0, grant);
                 // The owner may have left its earlier keys because they were stolen.

@@ -17,7 +17,7 @@ import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicGrants;
 import org.tallystick.ledger.governance.TopicKeyId;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.Member;
 
 /** Makes a topic's next chain of keys, and the grant that hands it out. Whatever fails here throws a {@link GrantException}. */
@@ -105,7 +105,9 @@ public final class GrantWriter {
             firstUnendedRecovery = last.keyId().series().recovery();
         }
         TopicKeyId id = TopicKeyId.of(
-                members.level() >= FormatLevel.FOURTH ? TopicKeyId.Version.CHAINED : TopicKeyId.Version.SINGLE,
+                LevelRule.CHAINED_KEYS.holdsAt(members.level())
+                        ? TopicKeyId.Version.CHAINED
+                        : TopicKeyId.Version.SINGLE,
                 new TopicKeyId.Series(own.lastKey(), members.recovery()),
                 salt);
         KeyChain chain = KeyChain.fromSeed(seedOf(secret, topic, id.series()), id);

@@ -22,6 +22,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.EndedRows;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -225,7 +226,7 @@ public final class Catalog implements EndedRows.Decisions {
                     command.charter().isSignedByAllOf(roster),
                     "not every member has signed the charter with its present key");
             Roster grown = roster.with(command.charter());
-            String objection = level() >= FormatLevel.THIRD ? command.objectionIn(this) : null;
+            String objection = has(LevelRule.CHARTERS_BRING_NO_KEY_BACK) ? command.objectionIn(this) : null;
             if (objection == null) {
                 setRoster(grown);
             }
@@ -259,6 +260,11 @@ public final class Catalog implements EndedRows.Decisions {
         return levels.present();
     }
 
+    /** Whether the rule holds at the present {@link #level}. */
+    public boolean has(LevelRule rule) {
+        return rule.holdsAt(level());
+    }
+
     /** The level once the log had that height. A batch that is locked or certified goes by its own header instead. */
     public int levelAt(long governanceHeight) {
         return levels.at(governanceHeight);
@@ -266,10 +272,11 @@ public final class Catalog implements EndedRows.Decisions {
 
     /**
      * The level of a partition's new batch that names this height. The governance log goes by its own head, so its level never falls. No
-     * batch is begun at level 1, so a recovery that loses the upgrade's record brings it back with its own checkpoint.
+     * batch is begun below the lowest that runs, so a recovery that loses the upgrade's record brings it back with its own checkpoint.
      */
     public int levelFor(int partition, long governanceHeight) {
-        return Math.max(partition == GOVERNANCE_PARTITION ? level() : levelAt(governanceHeight), FormatLevel.SECOND);
+        return Math.max(
+                partition == GOVERNANCE_PARTITION ? level() : levelAt(governanceHeight), FormatLevel.LOWEST_RUN);
     }
 
     /** @throws UnknownLevelException if the members have voted in a level that this release lacks */

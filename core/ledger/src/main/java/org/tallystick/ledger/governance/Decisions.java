@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
@@ -126,7 +126,7 @@ public final class Decisions {
         }
         boolean givesUpAChange = decision.state() == Decision.State.APPROVED
                 && !motionVote.approves()
-                && catalog.level() >= FormatLevel.THIRD;
+                && catalog.has(LevelRule.APPROVED_CHANGES_TAKE_REJECTIONS);
         if (decision.state() != Decision.State.OPEN && !givesUpAChange) {
             return "proposal " + decision.number() + " is closed ("
                     + decision.state().name().toLowerCase(Locale.ROOT) + ")";
@@ -223,9 +223,8 @@ public final class Decisions {
                     ? Decision.State.APPROVED
                     : Decision.State.ENACTED;
         }
-        // Below level 3, a newcomer to the proposer's seat can withdraw the proposal too.
         boolean isWithdrawn = last.member() == decision.motion().proposer()
-                && (catalog.level() < FormatLevel.THIRD
+                && (!catalog.has(LevelRule.ONLY_THE_PROPOSER_WITHDRAWS)
                         || roster.memberName(last.member())
                                 .equals(decision.opening().member()));
         int left = roster.members().size() - decision.side(false, roster).size();

@@ -7,7 +7,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
 
@@ -26,7 +26,7 @@ public record DeletionRequest(String topic) implements Encodable {
 
     /** Why the app may not ask for this, or null if it may. */
     public @Nullable String objectionTo(AppId app, Catalog catalog) {
-        if (catalog.level() < FormatLevel.SECOND) {
+        if (!catalog.has(LevelRule.DELETION_REQUESTS)) {
             return "it is no governance command";
         }
         String objection = new DeleteTopic(topic).effectOn(catalog).objection();

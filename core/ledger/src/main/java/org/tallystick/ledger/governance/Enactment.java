@@ -14,6 +14,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Amendment;
@@ -133,7 +134,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                 enactment.change(),
                 batch.height(),
                 batch.header().level() == FormatLevel.FIRST,
-                batch.header().level() >= FormatLevel.THIRD,
+                LevelRule.CREDENTIALS_NAME_THEIR_MEMBER.holdsAt(batch.header().level()),
                 followsARecovery,
                 proof));
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -113,7 +114,9 @@ public final class KeyRegistry {
         if (placement.isEncrypted() && placement.firstIndex() == 0) {
             Topic topic = catalog.topicOf(placement.firstPartition()).orElseThrow();
             int level = catalog.levelAt(catalog.createdAtHeight(topic.firstPartition()));
-            entries.putIfAbsent(topic.firstPartition(), new Entry(topic, level >= FormatLevel.FOURTH, List.of()));
+            entries.putIfAbsent(
+                    topic.firstPartition(),
+                    new Entry(topic, LevelRule.SECRET_ORDER_OF_PARTITIONS.holdsAt(level), List.of()));
         }
     }
 
@@ -158,7 +161,7 @@ public final class KeyRegistry {
         MemberKey key = announced.get(announced.size() - 1).key();
         SeatHistory seats = catalog.roster().seatHistory();
         int epoch = seats.firstEpochOf(catalog.roster().memberNames().indexOf(key.member()), key.authority());
-        return catalog.levelAt(seats.startOf(epoch)) < FormatLevel.FOURTH;
+        return !LevelRule.CHAINED_KEYS.holdsAt(catalog.levelAt(seats.startOf(epoch)));
     }
 
     /** True if the log has this key, signed by all these authority keys. */
@@ -178,7 +181,7 @@ public final class KeyRegistry {
     public @Nullable String objectionTo(KeyAnnouncement announcement) {
         MemberKey key = announcement.key();
         Roster roster = catalog.roster();
-        if (catalog.level() < FormatLevel.SECOND) {
+        if (!catalog.has(LevelRule.ENCRYPTED_TOPICS)) {
             return "the exchange has yet to reach level 2 of the formats";
         }
         if (holds(announcement)) {

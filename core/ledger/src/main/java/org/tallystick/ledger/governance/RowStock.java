@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Group;
@@ -63,7 +63,7 @@ public final class RowStock {
         PublisherRules rules = catalog.publisherRules();
         boolean mayPublish =
                 topic.access().of(Right.PUBLISH).includes(catalog.roster().memberName(app.member()), app.name());
-        if (catalog.level() < FormatLevel.SECOND
+        if (!catalog.has(LevelRule.ASSIGNED_ROWS)
                 || topic.isDeleted()
                 || !mayPublish
                 || rules.isLowered(topic, Long.MAX_VALUE)) {

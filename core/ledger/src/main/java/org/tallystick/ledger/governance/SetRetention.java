@@ -3,7 +3,7 @@ package org.tallystick.ledger.governance;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 
@@ -28,7 +28,7 @@ public record SetRetention(String topic, Retention retention) implements Change 
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withTopic(topic, found -> {
-            if (catalog.level() >= FormatLevel.THIRD && letsRegistersInUseExpire(found)) {
+            if (catalog.has(LevelRule.PROTECTED_REGISTERS) && letsRegistersInUseExpire(found)) {
                 return ChangeEffect.impossible("running apps would lose what they keep in '" + topic
                         + "'. Keep it for at least " + Amounts.of(TopicCreationRules.shortestFor(found))
                         + ", and give a limit by size that least age");

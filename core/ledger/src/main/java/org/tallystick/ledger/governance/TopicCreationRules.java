@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
@@ -50,7 +50,7 @@ public final class TopicCreationRules {
 
     /** Without its registers a member could save no position, so no limit and no list of creators keeps it from having them. */
     private static boolean isAlwaysAllowed(CreateTopic command, String owner, Catalog catalog) {
-        return catalog.level() >= FormatLevel.THIRD
+        return catalog.has(LevelRule.PROTECTED_REGISTERS)
                 && Stream.of(registersOf(owner), briefRegistersOf(owner))
                         .anyMatch(topic -> topic.equals(command.name()) && command.equals(forRegisters(topic, owner)));
     }
@@ -98,7 +98,7 @@ public final class TopicCreationRules {
         }
         ChangeEffect changeEffect = forOwner(command, member, catalog);
         if (changeEffect.objection() == null
-                && catalog.level() >= FormatLevel.THIRD
+                && catalog.has(LevelRule.PROTECTED_REGISTERS)
                 && spoilsRegisters(command, member)) {
             return ChangeEffect.impossible(
                     "all of " + member + "'s apps keep their registers there, so it must be for just those,"
@@ -200,7 +200,7 @@ public final class TopicCreationRules {
             return ChangeEffect.impossible(noRoomFor(command));
         }
         Access access = topic.access();
-        if (catalog.level() >= FormatLevel.SECOND && needsLeastAge(command, owner)) {
+        if (catalog.has(LevelRule.SHARED_TOPICS_NEED_A_LEAST_AGE) && needsLeastAge(command, owner)) {
             return ChangeEffect.impossible(
                     "a topic that other members may publish to needs a least age beside its limit by size,"
                             + " or one member's flood could push the others' messages out at once");
@@ -239,7 +239,7 @@ public final class TopicCreationRules {
                         : "a name that ends in '" + ending + "' is kept for the member whose name comes before that";
             }
         }
-        boolean isStrict = catalog.level() >= FormatLevel.SECOND;
+        boolean isStrict = catalog.has(LevelRule.LOOKALIKE_NAMES_ARE_CLOSED);
         String namespace = namespaceOf(name, catalog.roster()).orElse("");
         for (String member : catalog.roster().memberNames()) {
             // Such a name says whose it is, and Kafka Streams gives its topics no other kind.
@@ -257,7 +257,7 @@ public final class TopicCreationRules {
         return catalog.decisions()
                 .pendingChanges()
                 .map(change -> change.holder().name())
-                .filter(holder -> catalog.level() < FormatLevel.THIRD
+                .filter(holder -> !catalog.has(LevelRule.PENDING_KEYS_CLOSE_NO_NAMES)
                         || !catalog.roster().memberNames().contains(holder))
                 .filter(newcomer -> isStrict ? resemblesNamespaceOf(newcomer, name) : name.startsWith(newcomer + "."))
                 .findFirst()

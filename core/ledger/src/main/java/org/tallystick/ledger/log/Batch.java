@@ -105,7 +105,7 @@ public final class Batch implements Encodable, BatchOutline {
         rootD = contents.root.d();
     }
 
-    /** Makes the batch that follows {@code parent}, at level 2. Time and governance height are raised to the parent's if lower. */
+    /** Makes the batch that follows {@code parent}, at the latest level. Time and governance height are raised to the parent's if lower. */
     public static Batch after(
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, List<Slice> slices) {
         return after(parent, group, epoch, timeMillis, governanceHeight, Contents.of(slices));

@@ -2,20 +2,22 @@ package org.tallystick.ledger.log;
 
 /**
  * The levels of the exchange's formats and rules. Every batch states its own, and is judged by it for ever, so that a new rule
- * never changes what an old log adds up to.
+ * never changes what an old log adds up to. {@link LevelRule} names what each has changed.
  */
 public final class FormatLevel {
-    /** This release reads it, and finishes a batch that was locked under it, but begins none. */
     public static final int FIRST = 1;
 
-    /** It needs no vote: a node that does not know it cannot connect to one that does. */
     public static final int SECOND = 2;
 
-    /** It mends some rules of the second. The members vote it in. */
     public static final int THIRD = 3;
 
-    /** The members vote it in. docs/reference/formats.md lists what it changes. */
     public static final int FOURTH = 4;
+
+    /**
+     * The lowest that this release speaks, and at which it begins a batch. It reads those below, and finishes a batch that was locked
+     * under them. An exchange goes from there to this one without a vote.
+     */
+    public static final int LOWEST_RUN = THIRD;
 
     /** The highest that this release knows, at which a new exchange begins. */
     public static final int LATEST = FOURTH;

@@ -134,18 +134,15 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     }
 
     /**
-     * Whether a batch with this time and level may hold a slice of it. From level 2 on it may expire however far ahead: a slice that was
+     * Whether a batch with this time may hold a slice of it. It may expire however far ahead: a slice that was
      * signed by a wrong clock cannot be cancelled, and all of its publisher's later ones would wait behind it (P8).
      */
-    public boolean isValidAt(long timeMillis, int level) {
-        return isValidAt(expiresAtMillis, timeMillis, level);
+    public boolean isValidAt(long timeMillis) {
+        return isValidAt(expiresAtMillis, timeMillis);
     }
 
-    static boolean isValidAt(long expiresAtMillis, long timeMillis, int level) {
-        return expiresAtMillis <= APP_WIDE
-                || (timeMillis < expiresAtMillis
-                        && (level >= FormatLevel.SECOND
-                                || expiresAtMillis - timeMillis <= Limits.MAX_PUBLISHER_ID_LIFE_MILLIS));
+    static boolean isValidAt(long expiresAtMillis, long timeMillis) {
+        return expiresAtMillis <= APP_WIDE || timeMillis < expiresAtMillis;
     }
 
     public RowKey rowKey() {

@@ -187,8 +187,8 @@ public final class Slice implements Encodable {
     }
 
     /** See {@link PublisherId#isValidAt}. */
-    public boolean isValidAt(long timeMillis, int level) {
-        return PublisherId.isValidAt(expiresAtMillis, timeMillis, level);
+    public boolean isValidAt(long timeMillis) {
+        return PublisherId.isValidAt(expiresAtMillis, timeMillis);
     }
 
     public Authorship authorship() {

@@ -10,7 +10,7 @@ import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.KeyPass;
 import org.tallystick.ledger.governance.TopicKeyId;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
@@ -115,11 +115,6 @@ public sealed interface ToNode extends Encodable {
         public void write(ByteWriter out) {
             out.u8(16).i64(id).u32(partitions.size());
             partitions.forEach(out::u32);
-        }
-
-        @Override
-        public ToNode forLevel(int level) {
-            return level >= FormatLevel.THIRD ? this : new HeadQuery(id, partitions);
         }
     }
 
@@ -263,7 +258,7 @@ public sealed interface ToNode extends Encodable {
         /** A node of an earlier release has no keys, and says so with a pong. */
         @Override
         default ToNode forLevel(int level) {
-            return level >= FormatLevel.FOURTH ? this : new Ping(id());
+            return LevelRule.CHAINED_KEYS.holdsAt(level) ? this : new Ping(id());
         }
     }
 

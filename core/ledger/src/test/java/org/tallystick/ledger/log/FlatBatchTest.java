@@ -44,8 +44,8 @@ class FlatBatchTest {
                         .isFalse();
                 assertThat(slice.rowKey()).isEqualTo(header.publisher().rowKey());
                 assertThat(slice.member()).isEqualTo(5);
-                assertThat(slice.isValidAt(7999, FormatLevel.SECOND)).isTrue();
-                assertThat(slice.isValidAt(8000, FormatLevel.SECOND)).isFalse();
+                assertThat(slice.isValidAt(7999)).isTrue();
+                assertThat(slice.isValidAt(8000)).isFalse();
                 assertThat(slice.records().toList()).containsExactlyElementsOf(records);
                 assertThat(slice.records().views())
                         .isEqualTo(records.stream().map(ByteBuffer::wrap).toList());

@@ -81,7 +81,7 @@ public final class OldSample implements AutoCloseable {
 
     /** The level at which its exchange goes on until the members vote. */
     int runningLevel() {
-        return Math.max(level, FormatLevel.SECOND);
+        return Math.max(level, FormatLevel.LOWEST_RUN);
     }
 
     void awaitLevel(int wanted) {

@@ -28,14 +28,14 @@ class UnknownLevelTest {
     void aNodeStopsWithAnExitCodeThatAsksForNoRestartAndSaysWhy(@TempDir Path folder) throws Exception {
         try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
-            sample.awaitLevel(FormatLevel.SECOND);
+            sample.awaitLevel(FormatLevel.LOWEST_RUN);
             List<LocalNode> nodes = sample.exchange.nodes();
             List<Process> processes =
                     nodes.stream().map(node -> node.process().orElseThrow()).toList();
             ExchangeFolder files = sample.exchange.folder();
             Digest exchange = files.roster().exchange();
             try (var client = TallyClient.connect(files.profileFile(), ClientOptions.DEFAULT)) {
-                for (int level = FormatLevel.THIRD; level <= FormatLevel.LATEST + 1; level++) {
+                for (int level = FormatLevel.LOWEST_RUN + 1; level <= FormatLevel.LATEST + 1; level++) {
                     var motion = new Motion(0, level, Retention.UNLIMITED, "", List.of(new SetLevel(level, true)));
                     client.governance()
                             .submit(OpenMotion.sign(exchange, files.authority(0), motion))

@@ -10,7 +10,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
@@ -237,8 +237,7 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public boolean isOfASuccessor(long session, long timeMillis, int level) {
-        // Libraries of level 2 draw those bits at random.
-        boolean isWitnessedTwice = level >= FormatLevel.THIRD && (session & DOUBT_BITS) == 0;
+        boolean isWitnessedTwice = LevelRule.SESSIONS_SHOW_DOUBT.holdsAt(level) && (session & DOUBT_BITS) == 0;
         return seniority.isBefore(session / SESSIONS_PER_MILLI, isWitnessedTwice, timeMillis);
     }
 }

@@ -10,31 +10,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.governance.Change;
-import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
-import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
-/** Topics without a limit by age go from level 2 to level 3. Their records lose only so much of their age as a leap could have given them. */
-class AgesAtTheVoteTest {
+/** Topics without a limit by age were logged at level 2, and go on at level 3. Their records lose only so much of their age as a leap could have given them. */
+class AgesAtTheUpgradeTest {
     private static final int PARTITION = 1;
 
-    private final MemoryExchange exchange = MemoryExchange.atLevel(FormatLevel.SECOND, 1);
-    private long sequence;
+    private final MemoryExchange exchange = new MemoryExchange(1);
+    private final LevelTwoLog old = new LevelTwoLog(exchange, PARTITION);
 
     @Test
     void aLeastAgeDoesNotBeginAnew() {
-        exchange.govern(new CreateTopic("topic", 1, new Retention(Retention.UNLIMITED, Limits.KIB, 600_000), false, 1));
+        old.create(new Retention(Retention.UNLIMITED, Limits.KIB, 600_000));
         long loggedAt = exchange.now;
-        IntStream.range(0, 3).forEach(_ -> publish(Limits.MIB));
-        assertThat(isTrimmedWithin(300)).isFalse();
+        IntStream.range(0, 3).forEach(_ -> publish());
+        old.runFor(300);
 
-        decide(new SetLevel(FormatLevel.THIRD, true));
+        old.upgrade();
 
         assertThat(isTrimmedWithin(1000)).isTrue();
         assertThat(lastLevel()).isEqualTo(FormatLevel.THIRD);
@@ -44,11 +42,11 @@ class AgesAtTheVoteTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anIdleTopicAgesByWhatTheVotersHaveWatchedAndByNoLeap(boolean hasTimePassed) {
-        exchange.govern(new CreateTopic("topic", 1, Retention.FOREVER, false, 1));
-        publish(Limits.MIB);
+        old.create(Retention.FOREVER);
+        publish();
         IntStream.range(0, MEMBERS).forEach(member -> exchange.node(0, member).clockErrorMillis = 7_200_000);
-        publish(Limits.MIB);
-        decide(new SetLevel(FormatLevel.THIRD, true));
+        publish();
+        old.upgrade();
         assertThat(isTrimmedWithin(hasTimePassed ? 720 : 0)).isFalse();
 
         decide(new SetRetention("topic", new Retention(540_000, Retention.UNLIMITED)));
@@ -58,10 +56,9 @@ class AgesAtTheVoteTest {
     }
 
     /** It waits for the record's checkpoint. */
-    private void publish(int bytes) {
-        exchange.node(0, 0)
-                .submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, sequence++, new byte[bytes]));
-        assertThat(isTrimmedWithin(70)).isFalse();
+    private void publish() {
+        old.publish(Limits.MIB);
+        old.runFor(70);
     }
 
     private void decide(Change change) {

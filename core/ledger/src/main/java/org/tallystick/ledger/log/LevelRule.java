@@ -1,0 +1,74 @@
+package org.tallystick.ledger.log;
+
+/**
+ * The rules that hold only from a {@link FormatLevel} on. Old logs are replayed for ever, so code asks for a rule by its name, with the
+ * level of the batch that it judges. A command that a level has added states that level itself.
+ */
+public enum LevelRule {
+    /** A member can assign rows to its apps beyond the budget. */
+    ASSIGNED_ROWS(FormatLevel.SECOND),
+
+    /** An app can ask for a topic to be deleted. */
+    DELETION_REQUESTS(FormatLevel.SECOND),
+
+    /** A limit by size needs a least age where other members may publish. */
+    SHARED_TOPICS_NEED_A_LEAST_AGE(FormatLevel.SECOND),
+
+    /** A topic's name may not resemble another member's namespace. */
+    LOOKALIKE_NAMES_ARE_CLOSED(FormatLevel.SECOND),
+
+    /** The log holds the keys of encrypted topics. */
+    ENCRYPTED_TOPICS(FormatLevel.SECOND),
+
+    /** No single leap of the clocks ages a record by more than a stride. */
+    AGEING_IN_STRIDES(FormatLevel.SECOND),
+
+    /** A checkpoint is due after each mebibyte of records. */
+    FINE_MARKS(FormatLevel.THIRD),
+
+    /** A member is not charged for what an earlier holder of its seat has published. */
+    HOLDERS_PAY_FOR_THEIR_OWN(FormatLevel.THIRD),
+
+    /** A session's last bits say whether its start was witnessed twice. Before, they were random. */
+    SESSIONS_SHOW_DOUBT(FormatLevel.THIRD),
+
+    /** A change of the roster can be rejected until it is enacted. */
+    APPROVED_CHANGES_TAKE_REJECTIONS(FormatLevel.THIRD),
+
+    /** No later holder of its seat can withdraw a proposal. */
+    ONLY_THE_PROPOSER_WITHDRAWS(FormatLevel.THIRD),
+
+    /** A charter has no effect if a change of the roster has named one of its keys, or while a replacement is pending. */
+    CHARTERS_BRING_NO_KEY_BACK(FormatLevel.THIRD),
+
+    /** An authority key that a change brings in signs its member's name into credentials. */
+    CREDENTIALS_NAME_THEIR_MEMBER(FormatLevel.THIRD),
+
+    /** A pending change of a present member's seat closes no names. */
+    PENDING_KEYS_CLOSE_NO_NAMES(FormatLevel.THIRD),
+
+    /** A member can always create its registers, and nobody can put them on terms that lose positions. */
+    PROTECTED_REGISTERS(FormatLevel.THIRD),
+
+    /** Nodes hand out a chain of keys, which each revocation moves on, and no profile holds its member's secret. */
+    CHAINED_KEYS(FormatLevel.FOURTH),
+
+    /** An encrypted topic keeps its partitions in a secret order. */
+    SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
+
+    /** To Kafka's clients, a record's offset bears the mark of the last recovery before it. */
+    KAFKA_OFFSETS_JUMP(FormatLevel.FOURTH),
+
+    /** A recovery's report says if its folder rests on cold history. */
+    REPORTS_SHOW_THEIR_FOLDER(FormatLevel.FOURTH);
+
+    private final int since;
+
+    LevelRule(int since) {
+        this.since = since;
+    }
+
+    public boolean holdsAt(int level) {
+        return level >= since;
+    }
+}
