@@ -285,6 +285,50 @@ class AdmissionControllerTest {
         assertThat(node.submitted.getFirst().submission().header()).isEqualTo(release.header());
     }
 
+    /** Each of the crowd sends once, and together they send more than fits. */
+    @Test
+    void aCrowdOfQuietPublishersDoesNotStarveABusyOne() {
+        bytesPerMicro = 2;
+        var busy = new Sender(node.bank, 20_000, 50 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        for (int i = 0; i < 400; i++) {
+            new Sender(node.newApp(0, "desk-" + i), 50_000, 100L * SECONDS, HEALTHY);
+            runFor(20 * MILLIS);
+        }
+
+        assertThat(busy.unanswered() * busy.gapMicros).isLessThan(3L * SECONDS);
+    }
+
+    /** It sends a 25th of the group's traffic, and comes just as a failover makes every slice late. */
+    @Test
+    void aBusyPublisherThatHasMovedHereIsNotTakenForAFlood() {
+        bytesPerMicro = 200;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        Runnable tenMillis = () -> {
+            node.certifyRange(ELSEWHERE, 2, 1_000_000);
+            runFor(10 * MILLIS);
+        };
+        IntStream.range(0, 700).forEach(_ -> tenMillis.run());
+        distanceMicros = 150 * MILLIS;
+        var moved = new Sender(node.bank, 78_000, 10 * MILLIS, HEALTHY);
+        IntStream.range(0, 300).forEach(_ -> tenMillis.run());
+
+        assertThat(moved.unanswered() * moved.gapMicros).isLessThan(300L * MILLIS);
+    }
+
+    @Test
+    void aStallLeavesAMembersCreditsAsTheyWere() {
+        new Sender(node.bank, 20_000, 2 * MILLIS, HEALTHY);
+        runFor(10 * SECONDS);
+        long before = gauge("credit-bytes");
+        senders.clear();
+        runFor(20 * SECONDS);
+        new Sender(node.bank, 20_000, 2 * MILLIS, HEALTHY);
+        runFor(10 * MILLIS);
+
+        assertThat(gauge("credit-bytes")).isGreaterThan(before * 3 / 4);
+    }
+
     @Test
     void aFrozenLeaderDoesNotUseUpAMembersCredits() {
         IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 20_000, 100 * MILLIS, FROZEN));
@@ -325,7 +369,10 @@ class AdmissionControllerTest {
         for (int i = 0; i < 100; i++) {
             node.connect(node.guest).publish(stuck);
         }
-        assertThat(node.submitted).hasSizeLessThan(10);
+        AdmissionSizes sizes = AdmissionSizes.DEFAULT;
+        assertThat(node.submitted)
+                .as("one member's floor and burst, which the last slice may overdraw")
+                .hasSizeLessThanOrEqualTo((sizes.memberFloorBytes() + sizes.burstBytes()) / 100_000 + 1);
         node.submitted.clear();
 
         node.connect(node.customs).publish(node.slice(node.customs, HEALTHY, 0, "release"));

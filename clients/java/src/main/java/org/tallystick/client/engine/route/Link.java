@@ -290,18 +290,12 @@ public final class Link implements Network.Receiver {
     }
 
     /** Any message answers it, because a node that holds a publisher back has stopped reading, and sends pongs unasked. */
-    void ping(long allowedMicros) {
+    public void ping(long allowedMicros) {
         if (pongDueMicros == Scheduler.NEVER) {
             pongDueMicros = scheduler.now() + allowedMicros;
             send(new ToNode.Ping(0));
             check.setIn(TIMEOUT_MICROS);
         }
-    }
-
-    /** Like {@link #ping}, but also shortens the wait for one that is unanswered. */
-    void hurry(long allowedMicros) {
-        ping(allowedMicros);
-        pongDueMicros = Math.min(pongDueMicros, scheduler.now() + allowedMicros);
     }
 
     /** {@link Scheduler#NEVER} unless a ping is unanswered. */
