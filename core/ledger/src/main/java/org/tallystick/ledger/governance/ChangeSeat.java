@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.tallystick.ledger.log.LevelRule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +50,7 @@ public record ChangeSeat(SeatChange change) implements Change {
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         Roster roster = catalog.roster();
-        String objection = catalog.level() < FormatLevel.FOURTH && change.addsASeatTo(roster)
+        String objection = !catalog.has(LevelRule.ADDED_SEATS) && change.addsASeatTo(roster)
                 ? NEEDS_FOURTH_LEVEL
                 : objectionIn(roster);
         return objection != null

@@ -102,7 +102,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
     public boolean lacksANodeIn(Catalog catalog) {
         Roster roster = catalog.roster();
         return (change().replacesAMemberOf(roster)
-                        || (catalog.level() >= FormatLevel.FOURTH && change().addsASeatTo(roster)))
+                        || (catalog.has(LevelRule.ADDED_SEATS) && change().addsASeatTo(roster)))
                 && IntStream.range(roster.foundingGroups(), roster.groups().size())
                         .anyMatch(added -> change().nodeIn(added) == null);
     }
@@ -143,7 +143,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
 
     /** Why it would have no effect in a batch of that level and time, or null if it would have one. */
     public @Nullable String objectionIn(Roster roster, int level, long timeMillis) {
-        if (level < FormatLevel.FOURTH && change().addsASeatTo(roster)) {
+        if (!LevelRule.ADDED_SEATS.holdsAt(level) && change().addsASeatTo(roster)) {
             return ChangeSeat.NEEDS_FOURTH_LEVEL;
         }
         try {

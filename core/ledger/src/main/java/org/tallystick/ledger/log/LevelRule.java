@@ -60,7 +60,9 @@ public enum LevelRule {
     KAFKA_OFFSETS_JUMP(FormatLevel.FOURTH),
 
     /** A recovery's report says if its folder rests on cold history. */
-    REPORTS_SHOW_THEIR_FOLDER(FormatLevel.FOURTH);
+    REPORTS_SHOW_THEIR_FOLDER(FormatLevel.FOURTH),
+    /** A change of the roster can add a seat. */
+    ADDED_SEATS(FormatLevel.FOURTH);
 
     private final int since;
 
