@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.workload.Workload;
@@ -27,8 +28,11 @@ import org.tallystick.node.local.LocalExchange;
 public final class BacklogBenchmark {
     /** Runs a {@link BacklogReader} in a process of its own. */
     public interface Reader {
-        BacklogReader.Pass read(String name, long messages) throws IOException, InterruptedException;
+        BacklogReader.Pass read(String name, long messages, int port) throws IOException, InterruptedException;
     }
+
+    /** @param wireBytesPerByte all that the node sent, with TLS, for each byte of payload */
+    public record Distant(int roundTripMs, BacklogReader.Pass pass, double wireBytesPerByte) {}
 
     /** @param heapMb after a full collection */
     public record Footprint(double heapMb, double rssMb, long openFiles) {}
@@ -47,6 +51,7 @@ public final class BacklogBenchmark {
             BacklogReader.Pass cold,
             BacklogReader.Pass warm,
             double nodeCpuSecondsWarm,
+            @Nullable Distant distant,
             @JsonProperty("sha256_mb_per_second") double sha256MbPerSecond,
             double diskMbPerSecond) {}
 
@@ -55,7 +60,13 @@ public final class BacklogBenchmark {
     private BacklogBenchmark() {}
 
     public static Result run(
-            Path folder, int partitions, double gigabytes, int days, Map<String, String> coldSettings, Reader reader)
+            Path folder,
+            int partitions,
+            double gigabytes,
+            int days,
+            Map<String, String> coldSettings,
+            int roundTripMs,
+            Reader reader)
             throws IOException, InterruptedException {
         long messagesADay = (long) Math.ceil(gigabytes * (1 << 30) / BacklogWriter.MESSAGE_BYTES / days);
         long messages = days * messagesADay;
@@ -93,14 +104,15 @@ public final class BacklogBenchmark {
             // Alone, a node waits a little for its peers, and then serves what it holds as possibly stale.
             local.await(0, "willing to serve", status -> status.standing() == Standing.CUT_OFF);
             long pid = local.node(0).process().orElseThrow().pid();
+            int port = exchange.roster().group(0).node(0).clientAddress().port();
             Footprint afterRestart = footprint(pid);
 
             System.err.println("Reading with a cold page cache");
             MachineCeilings.evictFromPageCache(data);
-            BacklogReader.Pass cold = reader.read("cold", messages);
+            BacklogReader.Pass cold = reader.read("cold", messages, port);
             System.err.printf("That was %.0f MB/s. Reading again%n", cold.mbPerSecond());
             double cpuBefore = ProcessUsage.of(pid).orElseThrow().cpuSeconds();
-            BacklogReader.Pass warm = reader.read("warm", messages);
+            BacklogReader.Pass warm = reader.read("warm", messages, port);
             double nodeCpu = ProcessUsage.of(pid).orElseThrow().cpuSeconds() - cpuBefore;
             return new Result(
                     messages,
@@ -115,8 +127,18 @@ public final class BacklogBenchmark {
                     cold,
                     warm,
                     nodeCpu,
+                    roundTripMs > 0 ? readFromAfar(reader, messages, port, roundTripMs) : null,
                     hashSpeed,
                     diskSpeed);
+        }
+    }
+
+    private static Distant readFromAfar(Reader reader, long messages, int port, int roundTripMs)
+            throws IOException, InterruptedException {
+        try (var line = new DistantLine(port, roundTripMs)) {
+            BacklogReader.Pass pass = reader.read("distant", messages, line.port());
+            return new Distant(
+                    roundTripMs, pass, (double) line.bytesToClient() / messages / BacklogWriter.MESSAGE_BYTES);
         }
     }
 

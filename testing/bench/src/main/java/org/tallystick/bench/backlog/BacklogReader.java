@@ -2,6 +2,8 @@ package org.tallystick.bench.backlog;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +16,12 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** One subscriber with the library's defaults, which reads the whole backlog from member 0. */
@@ -32,10 +39,12 @@ public final class BacklogReader implements MessageHandler {
         this.messages = messages;
     }
 
-    public static Pass read(Path folder, long messages) throws IOException, InterruptedException {
+    /** @param port where member 0 is reached */
+    public static Pass read(Path folder, long messages, int port) throws IOException, InterruptedException {
         var reader = new BacklogReader(messages);
         try (TallyClient client = TallyClient.connect(
-                ExchangeFolder.open(folder).issue(0, "returning"), ClientOptions.DEFAULT.withOnlyMember(0))) {
+                through(port, ExchangeFolder.open(folder).issue(0, "returning")),
+                ClientOptions.DEFAULT.withOnlyMember(0))) {
             client.topic(BacklogWriter.TOPIC).join();
             double cpuBefore = usage().cpuSeconds();
             long began = System.nanoTime();
@@ -47,6 +56,20 @@ public final class BacklogReader implements MessageHandler {
                     usage().cpuSeconds() - cpuBefore,
                     usage().peakRssMb());
         }
+    }
+
+    private static ClientProfile through(int port, ClientProfile profile) {
+        Roster roster = profile.roster();
+        var nodes = new ArrayList<>(roster.group(0).nodes());
+        NodeEntry node = nodes.getFirst();
+        nodes.set(
+                0,
+                new NodeEntry(
+                        node.keys(),
+                        node.peerAddress(),
+                        new Address(node.clientAddress().host(), port)));
+        return profile.withRoster(
+                new Roster(roster.exchange(), roster.name(), roster.members(), List.of(new Group(nodes))));
     }
 
     private static ProcessUsage usage() {

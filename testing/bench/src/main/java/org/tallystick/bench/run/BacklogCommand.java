@@ -45,6 +45,12 @@ final class BacklogCommand implements Callable<Integer> {
             description = "Write it in so many parts, of which each goes cold before the next. Default: 1.")
     private int days = 1;
 
+    @Option(
+            names = "--rtt-ms",
+            paramLabel = "N",
+            description = "Read it a third time, over such a round trip, and count the bytes.")
+    private int roundTripMs;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (out == null || !(gigabytes > 0) || partitions < 1 || days < 1) {
@@ -61,19 +67,20 @@ final class BacklogCommand implements Callable<Integer> {
                     gigabytes,
                     days,
                     cold,
-                    (name, messages) -> readApart(workspace, name, messages));
+                    roundTripMs,
+                    (name, messages, port) -> readApart(workspace, name, messages, port));
             Json.write(out.resolve("backlog.json"), result);
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result));
         }
         return 0;
     }
 
-    private static BacklogReader.Pass readApart(RunWorkspace workspace, String name, long messages)
+    private static BacklogReader.Pass readApart(RunWorkspace workspace, String name, long messages, int port)
             throws IOException, InterruptedException {
         var options = new ArrayList<>(List.of(SUBSCRIBER_HEAP));
         options.addAll(MachineSize.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
-        RunWorkspace.Child reader =
-                workspace.start(name, options, List.of(), "backlog", "read", "--messages", "" + messages);
+        RunWorkspace.Child reader = workspace.start(
+                name, options, List.of(), "backlog", "read", "--messages", "" + messages, "--port", "" + port);
         if (reader.tied().process().waitFor() != 0) {
             throw reader.failure();
         }
@@ -81,9 +88,12 @@ final class BacklogCommand implements Callable<Integer> {
     }
 
     @Command(name = "read", hidden = true)
-    void read(@Mixin RunSteps.Dir dir, @Option(names = "--messages", required = true) long messages)
+    void read(
+            @Mixin RunSteps.Dir dir,
+            @Option(names = "--messages", required = true) long messages,
+            @Option(names = "--port", required = true) int port)
             throws IOException, InterruptedException {
-        Json.write(passFile(dir.folder()), BacklogReader.read(dir.folder().exchange(), messages));
+        Json.write(passFile(dir.folder()), BacklogReader.read(dir.folder().exchange(), messages, port));
     }
 
     private static Path passFile(RunFolder folder) {
