@@ -1,9 +1,16 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.log.FormatLevel;
+
 /** One client's connection, as its {@link Session} sees it. Called only on the shard's thread. */
 public interface ClientLink {
     /** Queues one frame. It never blocks or drops: the session watches {@link #isWritable} and bounds what waits. */
     void send(Reply reply);
+
+    /** The highest format level that both ends know. */
+    default int level() {
+        return FormatLevel.LATEST;
+    }
 
     /** Starts writing what was queued. */
     void flush();

@@ -29,6 +29,7 @@ import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.SlimFrame;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -54,17 +55,18 @@ final class LogReader {
         return history.height(partition);
     }
 
-    ReadResult deliveryAfter(int partition, long height, int softLimitBytes) {
-        return rangeAfter(partition, height, Long.MAX_VALUE, softLimitBytes, ToClient.Deliver.PREFIX);
+    ReadResult deliveryAfter(int partition, long height, int softLimitBytes, boolean mayBeSlim) {
+        return rangeAfter(partition, height, Long.MAX_VALUE, softLimitBytes, ToClient.Deliver.PREFIX, mayBeSlim);
     }
 
-    ReadResult fetch(ToNode.Fetch fetch, int softLimitBytes) {
+    ReadResult fetch(ToNode.Fetch fetch, int softLimitBytes, boolean mayBeSlim) {
         long until = Math.max(fetch.untilHeight(), fetch.afterHeight() + 1);
         Encodable prefix = ToClient.Fetched.prefix(fetch.id(), fetch.partition());
-        return rangeAfter(fetch.partition(), fetch.afterHeight(), until, softLimitBytes, prefix);
+        return rangeAfter(fetch.partition(), fetch.afterHeight(), until, softLimitBytes, prefix, mayBeSlim);
     }
 
-    private ReadResult rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
+    private ReadResult rangeAfter(
+            int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix, boolean mayBeSlim) {
         long storedHeight = history.height(partition);
         EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
                 .flatMap(stored -> mayShow(partition, stored.governanceHeight())
@@ -78,7 +80,10 @@ final class LogReader {
         if (!mayShow(partition, range.governanceHeight())) {
             return new ReadResult.Withheld(range.governanceHeight());
         }
-        var delivery = new Delivery(new Reply(range), range.lastHeight(), range.sizeBytes());
+        // Clients of every level share the governance log's frames.
+        boolean isSlim = mayBeSlim && partition != Catalog.GOVERNANCE_PARTITION;
+        var reply = new Reply(isSlim ? SlimFrame.of(range.bytes()) : range.bytes());
+        var delivery = new Delivery(reply, range.lastHeight(), range.sizeBytes());
         return new ReadResult.Range(delivery, range.lastHeight() < storedHeight);
     }
 

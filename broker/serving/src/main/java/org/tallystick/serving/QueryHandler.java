@@ -200,7 +200,7 @@ final class QueryHandler {
                     partition,
                     fetch.afterHeight(),
                     fetch.softLimitBytes(),
-                    (log, bytes) -> log.fetch(fetch, bytes),
+                    (log, bytes) -> log.fetch(fetch, bytes, session.readsSlimFrames),
                     result -> onFetched(id, partition, result),
                     failure -> fail(id, partition, failure));
         }

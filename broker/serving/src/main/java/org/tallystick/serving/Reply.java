@@ -3,7 +3,6 @@ package org.tallystick.serving;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -43,10 +42,10 @@ public final class Reply implements Encodable {
     }
 
     /** A message that ends in a stored range, which the node need not decode. */
-    Reply(EncodedRange range) {
+    Reply(byte[] encoded) {
         frame = null;
-        bytes = range.bytes();
-        knownBytes = range.bytes().length;
+        bytes = encoded;
+        knownBytes = encoded.length;
     }
 
     /** If so, send its {@link #bytes}, and otherwise {@link #write} it. */

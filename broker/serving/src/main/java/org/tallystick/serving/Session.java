@@ -7,6 +7,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
@@ -33,6 +34,7 @@ public final class Session {
     final SessionReads reads;
     final PublishHandler publishHandler;
     final Subscriptions subscriptions;
+    final boolean readsSlimFrames;
     /** For {@link WriteCoalescer}: whether the session is in its queue, since when, and when it last wrote what had gathered. */
     boolean awaitsWrite;
 
@@ -56,6 +58,7 @@ public final class Session {
         this.member = shard.permissions.memberOf(app);
         this.revokedAtHeight = shard.permissions.revokedAt(member, app);
         this.link = link;
+        this.readsSlimFrames = link.level() >= FormatLevel.FOURTH;
         this.quota = shard.memoryQuotas.accountOf(app);
         this.reads = new SessionReads(this);
         this.publishHandler = new PublishHandler(this, app);

@@ -173,7 +173,7 @@ final class Subscriptions {
                 partition,
                 after,
                 limitBytes,
-                (log, bytes) -> log.deliveryAfter(partition, after, bytes),
+                (log, bytes) -> log.deliveryAfter(partition, after, bytes, session.readsSlimFrames),
                 result -> {
                     reads--;
                     switch (result) {

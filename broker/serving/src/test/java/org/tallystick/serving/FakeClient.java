@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -23,12 +24,18 @@ final class FakeClient implements ClientLink {
     private boolean isReading = true;
     private boolean isAboutToStall;
 
+    int level = FormatLevel.LATEST;
     int writes;
     /** The node has stopped reading this client. */
     boolean isPaused;
 
     @Nullable
     String closedBecause;
+
+    @Override
+    public int level() {
+        return level;
+    }
 
     void attach(Session opened) {
         session = opened;

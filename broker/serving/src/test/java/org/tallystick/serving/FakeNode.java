@@ -42,6 +42,7 @@ import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
@@ -181,7 +182,12 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     FakeClient connect(App app) {
+        return connect(app, FormatLevel.LATEST);
+    }
+
+    FakeClient connect(App app, int level) {
         var client = new FakeClient();
+        client.level = level;
         client.attach(serving.shard(0).open(app.credential().app(), client));
         return client;
     }

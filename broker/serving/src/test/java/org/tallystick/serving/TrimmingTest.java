@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.SequenceProof;
@@ -107,12 +110,13 @@ class TrimmingTest {
         assertThat(trimPoints()).containsExactly(5L);
     }
 
-    @Test
-    void aFetchGetsOneRangeTheProofOfAGapOrNothing() {
+    @ParameterizedTest
+    @ValueSource(ints = {FormatLevel.THIRD, FormatLevel.FOURTH})
+    void aFetchGetsOneRangeTheProofOfAGapOrNothing(int level) {
         node.certifyEach(1, 5);
         node.checkpoint(1, 2);
         node.syncAndRun();
-        FakeClient fetcher = node.connect(node.bank);
+        FakeClient fetcher = node.connect(node.bank, level);
         fetcher.ask(new ToNode.Fetch(1, 1, 3, 4, 1));
         fetcher.ask(new ToNode.Fetch(2, 1, 1, 4, 1));
         fetcher.ask(new ToNode.Fetch(3, 1, 6, 9, 1));
@@ -128,7 +132,9 @@ class TrimmingTest {
                 .extracting(ToClient.Trimmed::id)
                 .containsExactly(2L);
         assertThat(fetcher.replies)
-                .allMatch(reply -> Arrays.equals(reply.messages().getFirst().encode(), reply.bytes()));
+                .as("only the one range is slim, and only for a client that can read that")
+                .filteredOn(reply -> !Arrays.equals(reply.messages().getFirst().encode(), reply.bytes()))
+                .hasSize(level == FormatLevel.FOURTH ? 1 : 0);
     }
 
     @Test

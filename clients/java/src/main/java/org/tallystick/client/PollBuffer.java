@@ -4,15 +4,18 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.subscribe.PartitionScope;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
@@ -52,7 +55,9 @@ final class PollBuffer {
     private final Deque<Item> items = new ArrayDeque<>();
 
     /** What had arrived for a partition when it was paused. It does not count towards being full. */
-    private final Map<TopicPartition, List<Item>> setAside = new HashMap<>();
+    private final NavigableMap<TopicPartition, List<Item>> setAside = new TreeMap<>(PartitionScope.ORDER);
+    /** Includes every partition of which an item waits, so that a seek or a pause in any other need not look at those. */
+    private final NavigableSet<TopicPartition> mayWait = new TreeSet<>(PartitionScope.ORDER);
 
     private long bytes;
     private volatile boolean isFull;
@@ -88,19 +93,15 @@ final class PollBuffer {
         change(() -> enqueue(new Item(null, null, error)));
     }
 
-    void discard(Predicate<TopicPartition> partitions) {
+    void discard(PartitionScope scope) {
         change(() -> {
-            remove(partitions);
-            setAside.forEach((partition, aside) -> {
-                if (partitions.test(partition)) {
-                    aside.clear();
-                }
-            });
+            remove(scope);
+            scope.in(setAside).values().forEach(List::clear);
         });
     }
 
     void pause(TopicPartition partition) {
-        change(() -> setAside.computeIfAbsent(partition, ignored -> remove(partition::equals)));
+        change(() -> setAside.computeIfAbsent(partition, ignored -> remove(PartitionScope.of(partition))));
     }
 
     void resume(TopicPartition partition) {
@@ -166,13 +167,24 @@ final class PollBuffer {
     }
 
     private void enqueue(Item item) {
+        Item last = items.peekLast();
+        if (last == null) {
+            mayWait.clear();
+        }
+        if (!item.isStop()
+                && (last == null || last.isStop() || !last.topicPartition().equals(item.topicPartition()))) {
+            mayWait.add(item.topicPartition());
+        }
         items.add(item);
         bytes += costOf(item);
     }
 
-    private List<Item> remove(Predicate<TopicPartition> partitions) {
+    private List<Item> remove(PartitionScope scope) {
         var removed = new ArrayList<Item>();
-        items.removeIf(item -> !item.isStop() && partitions.test(item.topicPartition()) && removed.add(item));
+        if (!scope.in(mayWait).isEmpty()) {
+            scope.in(mayWait).clear();
+            items.removeIf(item -> !item.isStop() && scope.holds(item.topicPartition()) && removed.add(item));
+        }
         removed.forEach(item -> bytes -= costOf(item));
         return removed;
     }

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.subscribe.PartitionScope;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
@@ -31,10 +31,11 @@ public final class Subscriber implements AutoCloseable {
     private final List<LoneLease> leases = new CopyOnWriteArrayList<>();
     private final PollBuffer buffer = new PollBuffer(this::updateFlow, this::lacksItsLease);
     private final Runnable closer = buffer::close;
-    private final Map<TopicPartition, Position> positions = new ConcurrentHashMap<>();
+    /** By topic and partition. */
+    private final Map<String, Map<Integer, Position>> positions = new ConcurrentHashMap<>();
 
-    /** Seeks that the engine has not seen yet. What it hands over meanwhile is from the old place. */
-    private final List<Predicate<TopicPartition>> seeking = new CopyOnWriteArrayList<>();
+    /** Counts the seeks that the engine has not seen yet. What it hands over meanwhile is from the old place. */
+    private final Map<PartitionScope, Integer> seeking = new ConcurrentHashMap<>(0);
 
     /** Made on the client's thread, and used only there. */
     private @Nullable SubscriberEngine engine;
@@ -71,7 +72,7 @@ public final class Subscriber implements AutoCloseable {
             throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
         }
         stoppedTopics.remove(topic);
-        return move(partition -> partition.topic().equals(topic), () -> engine().subscribe(topic, start));
+        return move(PartitionScope.of(topic), () -> engine().subscribe(topic, start));
     }
 
     /** Reads one partition from here, whether or not it was being read. */
@@ -81,7 +82,7 @@ public final class Subscriber implements AutoCloseable {
                     "The position is in " + position.topicPartition() + ", not " + partition);
         }
         stoppedTopics.remove(partition.topic());
-        return move(partition::equals, () -> engine().seek(partition, start));
+        return move(PartitionScope.of(partition), () -> engine().seek(partition, start));
     }
 
     /** Also reads each partition that the topic has beyond these, now or later. */
@@ -99,7 +100,7 @@ public final class Subscriber implements AutoCloseable {
 
     public void unsubscribe(TopicPartition partition) {
         stoppedTopics.remove(partition.topic());
-        move(partition::equals, () -> {
+        move(PartitionScope.of(partition), () -> {
             engine().unsubscribe(partition);
             return CompletableFuture.completedFuture(null);
         });
@@ -112,7 +113,7 @@ public final class Subscriber implements AutoCloseable {
     /** The application gets the error in place of all that it has yet to take of the topic. */
     void stopReading(String topic, ClientException why) {
         stoppedTopics.add(topic);
-        move(partition -> partition.topic().equals(topic), () -> {
+        move(PartitionScope.of(topic), () -> {
             engine().leave(topic);
             new Receiver().onError(why);
             return CompletableFuture.completedFuture(null);
@@ -150,26 +151,38 @@ public final class Subscriber implements AutoCloseable {
         return isClosed;
     }
 
-    private CompletableFuture<Void> move(
-            Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
+    private CompletableFuture<Void> move(PartitionScope scope, Supplier<CompletableFuture<Void>> input) {
         synchronized (seeking) {
-            seeking.add(partitions);
-            buffer.discard(partitions);
-            positions.keySet().removeIf(partitions);
+            seeking.merge(scope, 1, Integer::sum);
+            buffer.discard(scope);
+            if (scope.first() < scope.last()) {
+                positions.remove(scope.topic());
+            } else if (positions.containsKey(scope.topic())) {
+                positionsIn(scope.topic()).remove(scope.first());
+            }
         }
         return client.call(() -> {
-            seeking.remove(partitions);
-            return input.get().thenRun(() -> noteStarts(partitions));
+            seeking.computeIfPresent(scope, (same, count) -> count > 1 ? count - 1 : null);
+            return input.get().thenRun(() -> noteStarts(scope));
         });
     }
 
     /** Where the engine has fixed a start, the application has a position before its first message. */
-    private void noteStarts(Predicate<TopicPartition> partitions) {
-        for (Position start : engine().starts()) {
-            if (partitions.test(start.topicPartition()) && !isSeeking(start.topicPartition())) {
-                positions.putIfAbsent(start.topicPartition(), start);
+    private void noteStarts(PartitionScope scope) {
+        for (Position start : engine().starts(scope)) {
+            if (!isSeeking(start.topicPartition())) {
+                positionsIn(scope.topic()).putIfAbsent(start.topicPartition().partition(), start);
             }
         }
+    }
+
+    private Map<Integer, Position> positionsIn(String topic) {
+        return positions.computeIfAbsent(topic, first -> new ConcurrentHashMap<>());
+    }
+
+    private void advanceTo(Position position) {
+        TopicPartition partition = position.topicPartition();
+        positionsIn(partition.topic()).put(partition.partition(), position);
     }
 
     /** Where each partition that was sought to a position, or to its end, began, however far it has been read since. */
@@ -178,7 +191,9 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private boolean isSeeking(TopicPartition partition) {
-        return !seeking.isEmpty() && seeking.stream().anyMatch(partitions -> partitions.test(partition));
+        return !seeking.isEmpty()
+                && (seeking.containsKey(PartitionScope.of(partition))
+                        || seeking.containsKey(PartitionScope.of(partition.topic())));
     }
 
     /**
@@ -193,18 +208,18 @@ public final class Subscriber implements AutoCloseable {
         }
         try {
             List<Message> messages = buffer.poll(client.mayBlock() ? wait : Duration.ZERO);
-            messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter()));
+            messages.forEach(message -> advanceTo(message.positionAfter()));
             return messages;
         } catch (ClientException e) {
-            e.gap().ifPresent(gap -> positions.put(gap.topicPartition(), gap.resumeAt()));
-            e.unreadable().ifPresent(message -> positions.put(message.topicPartition(), message.positionAfter()));
+            e.gap().ifPresent(gap -> advanceTo(gap.resumeAt()));
+            e.unreadable().ifPresent(message -> advanceTo(message.positionAfter()));
             throw e;
         }
     }
 
     /** After the last message handed to the application. Empty if there was none, and the start was an offset. */
     public Optional<Position> position(TopicPartition partition) {
-        return Optional.ofNullable(positions.get(partition));
+        return Optional.ofNullable(positions.get(partition.topic())).map(all -> all.get(partition.partition()));
     }
 
     /**
@@ -305,7 +320,7 @@ public final class Subscriber implements AutoCloseable {
                     buffer.add(item);
                     return;
                 }
-                positions.put(after.topicPartition(), after);
+                advanceTo(after);
             }
             GuardedListener.guard(
                     () -> {

@@ -9,17 +9,17 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceAuthor;
+import org.tallystick.ledger.log.SlimBatches;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.archive.BlockStart;
 
 /** The sealed start of a segment. It vouches for each block, so that one can be fetched and checked without the others. */
-public record SegmentDirectory(List<Author> authors, List<Entry> blocks) implements Encodable {
+public record SegmentDirectory(List<SliceAuthor> authors, List<Entry> blocks) implements Encodable {
     private static final long MAGIC = 0x54414c4c59534547L;
     private static final int VERSION = 1;
 
@@ -69,19 +69,6 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
         }
     }
 
-    /** What a publisher's slices have in common. */
-    public record Author(PublisherId id, Signature issuerSignature, long session, long previousSession)
-            implements Encodable {
-        static Author read(ByteReader in) {
-            return new Author(PublisherId.read(in), Signature.read(in), in.u64(), in.u64());
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.put(id).put(issuerSignature).i64(session).i64(previousSession);
-        }
-    }
-
     /** The length of all that follows the directory. */
     public int blockBytes() {
         return blocks.getLast().bodyPosition() + blocks.getLast().bodyBytes;
@@ -106,7 +93,7 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
 
     public CertifiedRange bodyOf(Entry block, ByteBuffer bytes) {
         return ByteReader.decode(bytes, in -> {
-            List<Batch> batches = SegmentBatches.read(in, block.parent, authors);
+            List<Batch> batches = SlimBatches.read(in, block.parent, authors);
             MalformedException.require(batches.getLast().hasHash(block.last.batchHash()), "a batch is altered");
             byte[] certificate = in.raw(in.remaining());
             MalformedException.require(
@@ -119,7 +106,7 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
     public List<Batch> uncheckedBatchesOf(Entry block, ByteBuffer bytes) {
         var batches = new ArrayList<Batch>();
         try {
-            SegmentBatches.readInto(batches, new ByteReader(bytes), block.parent, authors);
+            SlimBatches.readInto(batches, new ByteReader(bytes), block.parent, authors);
         } catch (MalformedException damaged) {
             // Nothing shows where the next one begins.
         }
@@ -132,7 +119,8 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
 
     public static SegmentDirectory read(ByteReader in) {
         MalformedException.require(in.i64() == MAGIC && in.u16() == VERSION, "it is no segment of this version");
-        return new SegmentDirectory(in.list(Integer.MAX_VALUE, Author::read), in.list(Integer.MAX_VALUE, Entry::read));
+        return new SegmentDirectory(
+                in.list(Integer.MAX_VALUE, SliceAuthor::read), in.list(Integer.MAX_VALUE, Entry::read));
     }
 
     @Override

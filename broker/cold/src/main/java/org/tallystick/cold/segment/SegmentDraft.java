@@ -2,9 +2,7 @@ package org.tallystick.cold.segment;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -14,14 +12,14 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.SlimBatches;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.RawRange;
-import org.tallystick.storage.journal.VarLongs;
 
 /** A segment in the making: consecutive ranges of one partition, each of which becomes a block. */
 public final class SegmentDraft {
-    private final Map<SegmentDirectory.Author, Integer> authors = new LinkedHashMap<>();
+    private final SlimBatches slim = new SlimBatches();
     private final List<SegmentDirectory.Entry> entries = new ArrayList<>();
     private final List<ByteWriter> blocks = new ArrayList<>();
     private final long afterHeight;
@@ -55,10 +53,10 @@ public final class SegmentDraft {
         var start = new BlockStart(parent, 0, tree, lastCheckpointMillis, rows);
         var out = new ByteWriter(start.rows().length + batchBytes + 4 * Limits.KIB).put(start);
         int startBytes = out.size();
-        VarLongs.write(out, range.batches().size());
+        List<ByteBuffer> batches = range.batches();
         ChainHead reached = parent;
-        for (ByteBuffer batch : range.batches()) {
-            BatchHeader header = SegmentBatches.write(out, reached, batch, authors, rows);
+        for (BatchHeader header : slim.write(out, parent, batches.size(), i -> new ByteReader(batches.get(i)), rows)) {
+            MalformedException.require(reached.isFollowedBy(header), "the hash chain is broken");
             reached = ChainHead.at(header);
             tree.append(reached.hash());
             lastCheckpointMillis = header.sliceCount() == 0 ? header.timeMillis() : lastCheckpointMillis;
@@ -114,7 +112,7 @@ public final class SegmentDraft {
 
     /** @param keys gives a name's key in the object store */
     public Sealed seal(Seal seal, Function<SegmentName, String> keys) {
-        byte[] directory = new SegmentDirectory(List.copyOf(authors.keySet()), entries).encode();
+        byte[] directory = new SegmentDirectory(slim.authors(), entries).encode();
 
         var name = new SegmentName(
                 head.partition(),

@@ -143,6 +143,11 @@ final class ClientConnection implements ConnectionHandler {
             }
         }
 
+        @Override
+        public int level() {
+            return connection.level();
+        }
+
         /** The connection writes what was queued as soon as its loop is free. */
         @Override
         public void flush() {}

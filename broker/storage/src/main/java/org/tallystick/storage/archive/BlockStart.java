@@ -5,12 +5,12 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.VarLongs;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTable;
-import org.tallystick.storage.journal.VarLongs;
 
 /**
  * What a partition's log added up to just before a block. Every search is a binary search over these, and the state at

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.VarLongs;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;

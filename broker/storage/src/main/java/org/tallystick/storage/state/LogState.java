@@ -9,6 +9,7 @@ import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.VarLongs;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -22,7 +23,6 @@ import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.journal.BatchNote;
 import org.tallystick.storage.journal.Extent;
-import org.tallystick.storage.journal.VarLongs;
 
 /** What one partition's certified batches add up to, and those of them that the archive does not have yet. */
 final class LogState {

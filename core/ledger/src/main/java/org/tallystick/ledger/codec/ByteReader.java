@@ -127,6 +127,11 @@ public final class ByteReader {
         return read.at(bytes, take(length));
     }
 
+    /** Moves so many bytes into the writer. */
+    public void passOn(int length, ByteWriter out) {
+        out.raw(bytes, take(length), length);
+    }
+
     /** All that has been read since {@code position}. */
     public byte[] copyFrom(int position) {
         return Arrays.copyOfRange(bytes, start + position, next);
@@ -184,6 +189,11 @@ public final class ByteReader {
             items.add(read.apply(this));
         }
         return List.copyOf(items);
+    }
+
+    /** A reader of the next so many bytes, which this one moves past. It shares the input. */
+    public ByteReader part(int length) {
+        return new ByteReader(bytes, take(length), length);
     }
 
     public void skip(int length) {

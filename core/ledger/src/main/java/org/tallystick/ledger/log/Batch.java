@@ -108,19 +108,36 @@ public final class Batch implements Encodable, BatchOutline {
     /** Makes the batch that follows {@code parent}, at the latest level. Time and governance height are raised to the parent's if lower. */
     public static Batch after(
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, List<Slice> slices) {
-        return after(parent, group, epoch, timeMillis, governanceHeight, Contents.of(slices));
+        return after(parent, group, FormatLevel.LATEST, epoch, timeMillis, governanceHeight, slices);
+    }
+
+    static Batch after(
+            ChainHead parent,
+            int group,
+            int level,
+            int epoch,
+            long timeMillis,
+            long governanceHeight,
+            List<Slice> slices) {
+        return after(parent, group, level, epoch, timeMillis, governanceHeight, Contents.of(slices));
     }
 
     public static Batch checkpointAfter(
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, Checkpoint checkpoint) {
-        return after(parent, group, epoch, timeMillis, governanceHeight, Contents.of(checkpoint));
+        return after(parent, group, FormatLevel.LATEST, epoch, timeMillis, governanceHeight, Contents.of(checkpoint));
     }
 
     private static Batch after(
-            ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, Contents contents) {
+            ChainHead parent,
+            int group,
+            int level,
+            int epoch,
+            long timeMillis,
+            long governanceHeight,
+            Contents contents) {
         var header = new BatchHeader(
                 group,
-                FormatLevel.LATEST,
+                level,
                 epoch,
                 parent.partition(),
                 parent.height() + 1,

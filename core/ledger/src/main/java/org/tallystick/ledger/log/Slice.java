@@ -258,7 +258,11 @@ public final class Slice implements Encodable {
         Authorship.skip(in);
         int recordsAt = in.position() - start;
         in.skipBytes(Limits.MAX_SLICE_BODY_BYTES);
-        byte[] bytes = in.copyFrom(start);
+        return at(publisher, in.copyFrom(start), recordsAt);
+    }
+
+    /** @param bytes its whole byte form, which must never change, and is checked as far as the records */
+    static Slice at(PublisherId publisher, byte[] bytes, int recordsAt) {
         return new Slice(publisher, bytes, recordsAt, Records.at(bytes, recordsAt + Integer.BYTES));
     }
 

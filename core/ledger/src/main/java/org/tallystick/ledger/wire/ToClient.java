@@ -455,6 +455,7 @@ public sealed interface ToClient extends Encodable {
             case 21 -> new ClockReading(in.i64(), in.u64());
             case 22 -> new Missed(in.u8());
             case 24 -> new UnsureHeads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
+            case SlimFrame.KIND -> SlimFrame.read(in);
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
             case 40 -> Placed.read(in);
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));

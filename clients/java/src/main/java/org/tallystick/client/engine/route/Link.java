@@ -203,7 +203,7 @@ public final class Link implements Network.Receiver {
     }
 
     /** The least that its handshake or any answer has taken, up to the first patience. */
-    long roundTripMicros() {
+    public long roundTripMicros() {
         return roundTripMicros;
     }
 

@@ -44,9 +44,12 @@ final class Fetcher implements RouteUser {
     /** Bounds what a member may have on its way, plus what waits for a paused application. */
     static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
 
-    /** The window doubles up to this while half of it is used within a moment, and halves otherwise. */
-    private static final int MAX_WINDOW_BYTES = 16 * Limits.MIB;
+    /** The window doubles up to this while half of it is used within a moment and a round trip, and halves otherwise. */
+    private static final int NEAR_WINDOW_BYTES = 16 * Limits.MIB;
+    /** A distant member gets more, for what is on the line: so much for each millisecond of the round trip, up to the next. */
+    private static final int WINDOW_BYTES_PER_MILLISECOND = 256 * Limits.KIB;
 
+    private static final int MAX_WINDOW_BYTES = 64 * Limits.MIB;
     /** A member may lag a moment behind the one that a new topic was learnt from. */
     private static final int REFUSALS_TOLERATED = 8;
 
@@ -167,7 +170,9 @@ final class Fetcher implements RouteUser {
 
     void onProven(Assignment assignment, long height) {
         if (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height) {
-            assignment.debt = new Debt(height, scheduler.now(), receivedBytes, assignment.receivedBytes);
+            long onTheLineBytes = Math.max(0, windowBytes - NEAR_WINDOW_BYTES);
+            assignment.debt =
+                    new Debt(height, scheduler.now(), receivedBytes + onTheLineBytes, assignment.receivedBytes);
         }
     }
 
@@ -371,9 +376,13 @@ final class Fetcher implements RouteUser {
 
     private void grantCredit() {
         if (link != null && !subscriber.isPaused() && link.creditBytes() <= windowBytes / 2) {
-            boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < QUIET_MICROS;
+            long roundTripMicros = link.roundTripMicros();
+            long mostBytes = Math.min(
+                    NEAR_WINDOW_BYTES + roundTripMicros / Scheduler.MILLIS * WINDOW_BYTES_PER_MILLISECOND,
+                    MAX_WINDOW_BYTES);
+            boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < QUIET_MICROS + roundTripMicros;
             windowBytes =
-                    isFast ? Math.min(2 * windowBytes, MAX_WINDOW_BYTES) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+                    isFast ? (int) Math.min(2L * windowBytes, mostBytes) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
             grantedAtMicros = scheduler.now();
             receivedAtGrantBytes = receivedBytes;
             link.grantCreditUpTo(windowBytes);

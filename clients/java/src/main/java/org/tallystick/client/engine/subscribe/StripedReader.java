@@ -33,6 +33,9 @@ final class StripedReader {
     private static final int STRIPE_BYTES = 2 * Limits.MIB;
     private static final int RANGE_BYTES = 512 * Limits.KIB;
     private static final int MAX_STRIPES = 8;
+    /** Each range of a stripe takes a round trip, which a subscription does not. So beyond this, the subscription is the faster. */
+    private static final long MAX_ROUND_TRIP_MICROS = 20 * Scheduler.MILLIS;
+
     private static final long PATIENCE_MICROS = ClientTimings.RETRY_MICROS;
     private static final long LOOK_AGAIN_MICROS = ClientTimings.RETRY_MICROS;
     private static final long COOL_OFF_MICROS = ClientTimings.MEMORY_MICROS / 2;
@@ -93,7 +96,7 @@ final class StripedReader {
 
     /** Call with each large range that a subscription delivers. A false claim of a backlog only ends in an empty answer. */
     void consider(Link link, Assignment behind, long typicalBytes) {
-        if (assignment != null || scheduler.now() < lookAtMicros) {
+        if (assignment != null || scheduler.now() < lookAtMicros || link.roundTripMicros() > MAX_ROUND_TRIP_MICROS) {
             return;
         }
         lookAtMicros = scheduler.now() + LOOK_AGAIN_MICROS;

@@ -6,14 +6,17 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -74,7 +77,7 @@ public final class SubscriberEngine {
     final BiFunction<Position, LostPosition, CompletableFuture<Position>> keptPlaceOf;
     private final MessageHandler handler;
     private final List<Fetcher> fetchers = new ArrayList<>(1);
-    private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
+    private final NavigableMap<TopicPartition, Assignment> assignments = new TreeMap<>(PartitionScope.ORDER);
     private final Map<String, TopicLayout> openedTopics = new HashMap<>(2);
     private final Map<String, Followed> followed = new HashMap<>(2);
     private final Consumer<TopicLayout> onLayout = this::onLayout;
@@ -205,8 +208,7 @@ public final class SubscriberEngine {
     }
 
     public boolean isReading(String topic) {
-        return !isClosed
-                && assignments.keySet().stream().anyMatch(name -> name.topic().equals(topic));
+        return !isClosed && !PartitionScope.of(topic).in(assignments).isEmpty();
     }
 
     private boolean isSought(TopicLayout topic, int index) {
@@ -400,11 +402,8 @@ public final class SubscriberEngine {
 
     private void judgeTopic(String name, ClientException ifUnconfirmed) {
         topicsBeingConfirmed.remove(name);
-        List<Assignment> unconfirmed = assignments.values().stream()
-                .filter(one -> one.isTopicUnconfirmed
-                        && !one.isRetired
-                        && !one.isStopped
-                        && one.topic.name().equals(name))
+        List<Assignment> unconfirmed = PartitionScope.of(name).in(assignments).values().stream()
+                .filter(one -> one.isTopicUnconfirmed && !one.isRetired && !one.isStopped)
                 .sorted(Comparator.comparingInt(one -> one.cursor.partition))
                 .toList();
         for (Assignment assignment : unconfirmed) {
@@ -488,7 +487,15 @@ public final class SubscriberEngine {
 
     /** Where each partition that was sought to a position or a landmark began. */
     public List<Position> starts() {
-        return assignments.values().stream()
+        return startsOf(assignments.values());
+    }
+
+    public List<Position> starts(PartitionScope scope) {
+        return startsOf(scope.in(assignments).values());
+    }
+
+    private static List<Position> startsOf(Collection<Assignment> some) {
+        return some.stream()
                 .map(assignment -> assignment.firstCursor.origin())
                 .filter(Objects::nonNull)
                 .toList();
@@ -504,10 +511,7 @@ public final class SubscriberEngine {
 
     /** Ends all its partitions that are being read. */
     public void leave(String topic) {
-        assignments.keySet().stream()
-                .filter(name -> name.topic().equals(topic))
-                .toList()
-                .forEach(this::leave);
+        List.copyOf(PartitionScope.of(topic).in(assignments).keySet()).forEach(this::leave);
     }
 
     private void leave(TopicPartition partition) {

@@ -1,8 +1,4 @@
-package org.tallystick.storage.journal;
-
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.MalformedException;
+package org.tallystick.ledger.codec;
 
 /** Numbers that are usually small, seven bits to a byte. */
 public final class VarLongs {
