@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +24,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Against a real MinIO server, which it starts on loopback with its update checks off. */
 @Tag("slow")
@@ -106,6 +113,63 @@ class ColdMinioTest extends ColdHistoryContract {
                         .hasMessageNotContaining(wrong.keys().get().secretKey());
             }
         }
+    }
+
+    /** OUT-20. Every version is locked for a day, so the store only hides what the node replaces or deletes. */
+    @Test
+    void aLockedBucketWorksWithTemporaryCredentials() throws IOException, InterruptedException {
+        try (S3Client owner = S3Client.builder()
+                .endpointOverride(endpoint)
+                .region(Region.US_EAST_1)
+                .credentialsProvider(() -> AwsBasicCredentials.create(USER, SECRET))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .forcePathStyle(true)
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                .build()) {
+            owner.createBucket(request -> request.bucket("locked").objectLockEnabledForBucket(true));
+            owner.putObjectLockConfiguration(request -> request.bucket("locked")
+                    .objectLockConfiguration(lock -> lock.objectLockEnabled("Enabled")
+                            .rule(rule -> rule.defaultRetention(
+                                    kept -> kept.mode("COMPLIANCE").days(1)))));
+        }
+        S3Objects.Keys temporary = assumeRole();
+        var keys = new AtomicReference<>(temporary);
+        try (var store = new S3Objects(new S3Objects.Settings(endpoint, "us-east-1", "locked", keys::get))) {
+            store.put("a/gone", new byte[1]);
+            store.put("a/kept", new byte[] {1});
+            store.put("a/kept", new byte[] {2});
+            store.delete("a/gone");
+
+            assertThat(store.list("a/", "a/", 1)).containsExactly("a/kept");
+            assertThat(store.get("a/kept", 0, 1).orElseThrow()).containsExactly(2);
+            assertThat(store.get("a/gone", 0, 1)).isEmpty();
+
+            keys.set(new S3Objects.Keys(temporary.accessKey(), temporary.secretKey()));
+            assertThatThrownBy(() -> store.get("a/kept", 0, 1)).isInstanceOf(IOException.class);
+        }
+    }
+
+    private static S3Objects.Keys assumeRole() throws IOException, InterruptedException {
+        Process curl = new ProcessBuilder(
+                        "curl",
+                        "--silent",
+                        "--noproxy",
+                        "*",
+                        "--aws-sigv4",
+                        "aws:amz:us-east-1:sts",
+                        "--user",
+                        USER + ":" + SECRET,
+                        "--data",
+                        "Action=AssumeRole&Version=2011-06-15&DurationSeconds=900",
+                        endpoint + "/")
+                .start();
+        String answer = new String(curl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(curl.waitFor()).isZero();
+        assertThat(answer).contains("<SessionToken>");
+        UnaryOperator<String> field = name -> answer.replaceAll("(?s).*<" + name + ">([^<]*)<.*", "$1");
+        return new S3Objects.Keys(
+                field.apply("AccessKeyId"), field.apply("SecretAccessKey"), field.apply("SessionToken"));
     }
 
     /** OUT-19. */

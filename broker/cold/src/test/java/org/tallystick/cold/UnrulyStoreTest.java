@@ -1,8 +1,10 @@
 package org.tallystick.cold;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,7 +12,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +30,7 @@ import org.tallystick.cold.objects.BusyStoreException;
 import org.tallystick.cold.objects.GuardedObjects;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A stand-in for a bucket, on loopback, answers oddly or not at all. */
 class UnrulyStoreTest {
@@ -98,6 +108,52 @@ class UnrulyStoreTest {
                     .satisfies(failure ->
                             assertThat(failure instanceof BusyStoreException).isEqualTo(isBusy));
         }
+    }
+
+    /** OUT-20: as AWS does for a bucket with Object Lock. */
+    @Test
+    void aBucketThatDemandsAChecksumTakesAnObject() throws IOException {
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                String md5 = Md5Utils.md5AsBase64(exchange.getRequestBody());
+                exchange.sendResponseHeaders(
+                        md5.equals(exchange.getRequestHeaders().getFirst("Content-MD5")) ? 200 : 400, -1);
+            }
+        });
+        try (ObjectStore store = bucket(GuardedObjects.DEADLINE)) {
+            assertThatCode(() -> store.put("a/b", new byte[100_000])).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void manyReadersAtOnceKeepTheirConnections() throws InterruptedException, ExecutionException {
+        int readers = 32;
+        Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
+        var waiting = new ArrayList<HttpExchange>();
+        server.createContext("/", asking -> {
+            connections.add(asking.getRemoteAddress());
+            waiting.add(asking);
+            if (waiting.size() == readers) {
+                for (HttpExchange exchange : waiting) {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(206, 1);
+                        exchange.getResponseBody().write(7);
+                    }
+                }
+                waiting.clear();
+            }
+        });
+        try (ObjectStore store = bucket(GuardedObjects.DEADLINE);
+                var threads = Executors.newFixedThreadPool(readers)) {
+            for (int round = 0; round < 4; round++) {
+                for (var read : threads.invokeAll(
+                        Collections.<Callable<Object>>nCopies(readers, () -> store.get("a/b", 0, 1)))) {
+                    read.get();
+                }
+            }
+        }
+
+        assertThat(connections).hasSizeLessThan(3 * readers);
     }
 
     @Test

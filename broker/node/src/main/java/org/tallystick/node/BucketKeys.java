@@ -39,7 +39,10 @@ final class BucketKeys implements Supplier<S3Objects.Keys> {
         return JsonFile.read(
                 KeyFile.requirePrivate(file),
                 "file of the bucket's credentials",
-                in -> new S3Objects.Keys(key(in, "accessKey"), key(in, "secretKey")));
+                in -> new S3Objects.Keys(
+                        key(in, "accessKey"),
+                        key(in, "secretKey"),
+                        in.has("sessionToken") ? key(in, "sessionToken") : null));
     }
 
     private static String key(JsonSection in, String name) {

@@ -293,7 +293,12 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param start the verified trim point that came with it, if any
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        return hasRoomForRepairs() && writeFailure.guard(() -> historyRepair.repair(range, start));
+        return !repair(List.of(new HistoryRepair.Copy(range, start))).isEmpty();
+    }
+
+    /** The same for several at once. Returns those that were needed and are now stored. */
+    public List<HistoryRepair.Copy> repair(List<HistoryRepair.Copy> copies) {
+        return hasRoomForRepairs() ? writeFailure.guard(() -> historyRepair.repair(copies)) : List.of();
     }
 
     /** Repairs can bring more than the disk holds, so like batches they leave the reserve alone. */

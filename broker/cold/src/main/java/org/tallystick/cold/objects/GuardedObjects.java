@@ -29,7 +29,7 @@ public final class GuardedObjects implements ObjectStore {
     public static final Duration DEADLINE = Duration.ofMinutes(2);
 
     /** Well above the threads that a node has for its store. With so many left behind, further calls fail at once. */
-    private static final int MAX_CALLS = 128;
+    static final int MAX_CALLS = 128;
 
     /** By store and key. It is for the whole process, since a change that hangs can outlast its store. */
     private static final Map<String, CountDownLatch> CHANGES_UNDER_WAY = new ConcurrentHashMap<>();

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -33,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of an S3-compatible server. All settings are explicit, so the library looks for none, and asks no other address. */
 public final class S3Objects implements ObjectStore {
@@ -49,7 +52,19 @@ public final class S3Objects implements ObjectStore {
     /** With this code, and the status 503, MinIO says that too few of its drives can supply the object. */
     private static final String NO_SOUND_COPY = "SlowDownRead";
 
-    public record Keys(String accessKey, String secretKey) {
+    static {
+        // The JDK keeps five idle connections to a server, and has no other setting. Every further reader would shake
+        // hands for each request.
+        System.getProperties().putIfAbsent("http.maxConnections", String.valueOf(GuardedObjects.MAX_CALLS));
+    }
+
+    /** @param sessionToken null unless they are temporary */
+    public record Keys(
+            String accessKey, String secretKey, @Nullable String sessionToken) {
+        public Keys(String accessKey, String secretKey) {
+            this(accessKey, secretKey, null);
+        }
+
         @Override
         public String toString() {
             return "the keys of a bucket";
@@ -96,7 +111,9 @@ public final class S3Objects implements ObjectStore {
                 .region(Region.of(settings.region))
                 .credentialsProvider(() -> {
                     Keys keys = settings.keys.get();
-                    return AwsBasicCredentials.create(keys.accessKey, keys.secretKey);
+                    return keys.sessionToken == null
+                            ? AwsBasicCredentials.create(keys.accessKey, keys.secretKey)
+                            : AwsSessionCredentials.create(keys.accessKey, keys.secretKey, keys.sessionToken);
                 })
                 // The mode "auto", which the environment could choose, asks a metadata address.
                 .defaultsMode(DefaultsMode.STANDARD)
@@ -120,10 +137,11 @@ public final class S3Objects implements ObjectStore {
         var _ = call(() -> client.createBucket(request -> request.bucket(settings.bucket)));
     }
 
+    /** A bucket with Object Lock takes no object without a checksum, and this is the one that every server knows. */
     @Override
     public void put(String key, byte[] bytes) throws IOException {
         var _ = call(() -> client.putObject(
-                request -> request.bucket(settings.bucket).key(key),
+                request -> request.bucket(settings.bucket).key(key).contentMD5(Md5Utils.md5AsBase64(bytes)),
                 RequestBody.fromContentProvider(
                         () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream")));
     }

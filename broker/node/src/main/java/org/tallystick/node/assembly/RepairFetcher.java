@@ -2,20 +2,22 @@ package org.tallystick.node.assembly;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.serving.NodeDurations;
+import org.tallystick.storage.history.HistoryRepair;
 
 /**
  * Fetches good copies of damaged batches. It asks one peer after another without waiting for the last, so one that is
@@ -28,8 +30,8 @@ final class RepairFetcher {
         /** The places that cannot be read, each as the height before it. */
         List<Height> places();
 
-        /** Returns whether the range mended anything. */
-        boolean repair(CertifiedRange range, @Nullable LogStart start);
+        /** Returns whether they mended anything. */
+        boolean repair(List<HistoryRepair.Copy> copies);
     }
 
     private final Seat seat;
@@ -38,6 +40,9 @@ final class RepairFetcher {
 
     /** By member, when it was asked what it has not yet answered. */
     private final Map<Integer, Long> askedNanos = new ConcurrentHashMap<>();
+
+    /** By member, the places of its last query, until its reply has been applied. */
+    private final Map<Integer, List<Height>> underWay = new HashMap<>();
 
     private int lastAsked;
     private long queries;
@@ -55,39 +60,63 @@ final class RepairFetcher {
 
     /** Asks the next peer, if anything is damaged. The query's ID is negative, unlike the replica's. */
     void step(long nowNanos) {
-        List<Height> places = store.places();
         askedNanos
                 .values()
                 .removeIf(asked -> nowNanos - asked > TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS));
-        for (int tried = 0; tried < seat.size() && !places.isEmpty(); tried++) {
-            lastAsked = (lastAsked + 1) % seat.size();
-            if (lastAsked != seat.member() && askedNanos.putIfAbsent(lastAsked, nowNanos) == null) {
-                queries++;
-                peers.send(lastAsked, new HistoryQuery(Purpose.REPAIR, queries, someOf(places)));
-                return;
-            }
+        List<Height> places = store.places();
+        List<Integer> idle = idlePeers();
+        if (!places.isEmpty() && !idle.isEmpty()) {
+            ask(idle.getFirst(), shuffled(places), nowNanos);
         }
     }
 
-    /** The reply must have passed the inspector, which checks its certificates. Returns how many ranges helped. */
-    int apply(HistoryReply reply) {
-        var starts = reply.startsByPartition();
-        int helped = 0;
-        for (CertifiedRange range : reply.ranges()) {
-            helped += store.repair(
-                            new CertifiedRange(
-                                    range.batches(), range.certificate().bare()),
-                            starts.get(range.partition()))
-                    ? 1
-                    : 0;
+    /** For when repairs are helping. It deals out the places for which nobody has been asked among all peers that are idle. */
+    void goOn(long nowNanos) {
+        var free = new LinkedHashSet<>(store.places());
+        underWay.values().forEach(places -> places.forEach(free::remove));
+        List<Height> places = shuffled(List.copyOf(free));
+        List<Integer> idle = idlePeers();
+        int share = Math.ceilDiv(places.size(), Math.max(1, idle.size()));
+        for (int i = 0; i < idle.size() && i * share < places.size(); i++) {
+            ask(idle.get(i), places.subList(i * share, Math.min(places.size(), (i + 1) * share)), nowNanos);
         }
-        return helped;
+    }
+
+    /** In their turns. */
+    private List<Integer> idlePeers() {
+        return IntStream.rangeClosed(1, seat.size())
+                .mapToObj(step -> (lastAsked + step) % seat.size())
+                .filter(member -> member != seat.member() && !askedNanos.containsKey(member))
+                .toList();
+    }
+
+    private void ask(int member, List<Height> places, long nowNanos) {
+        List<Height> some = List.copyOf(places.subList(0, Math.min(places.size(), HistoryQuery.MAX_PARTITIONS)));
+        lastAsked = member;
+        askedNanos.put(member, nowNanos);
+        underWay.put(member, some);
+        peers.send(member, new HistoryQuery(Purpose.REPAIR, ++queries, some));
+    }
+
+    /** The replies, by member, must have passed the inspector, which checks their certificates. Returns whether any helped. */
+    boolean apply(List<Map.Entry<Integer, HistoryReply>> replies) {
+        var copies = new ArrayList<HistoryRepair.Copy>();
+        for (Map.Entry<Integer, HistoryReply> reply : replies) {
+            underWay.remove(reply.getKey());
+            var starts = reply.getValue().startsByPartition();
+            for (CertifiedRange range : reply.getValue().ranges()) {
+                copies.add(new HistoryRepair.Copy(
+                        new CertifiedRange(range.batches(), range.certificate().bare()),
+                        starts.get(range.partition())));
+            }
+        }
+        return !copies.isEmpty() && store.repair(copies);
     }
 
     /** In a new order each time, so that places which nobody can mend do not hold up the rest. */
-    private List<Height> someOf(List<Height> places) {
+    private List<Height> shuffled(List<Height> places) {
         var shuffled = new ArrayList<>(places);
         Collections.shuffle(shuffled, new Random(queries));
-        return List.copyOf(shuffled.subList(0, Math.min(shuffled.size(), HistoryQuery.MAX_PARTITIONS)));
+        return shuffled;
     }
 }

@@ -5,19 +5,23 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.NodeDurations;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.history.HistoryRepair;
 import org.tallystick.storage.history.ScrubProgress;
 
 /** Reads the whole log again and again, slowly, and has what is damaged replaced from peers. It has one thread. */
@@ -41,6 +45,9 @@ public final class Scrubber implements RepairFetcher.Damaged {
     private final RepairFetcher trims;
     private final Counter repaired;
     private final Consumer<LogStart> onPeersStart;
+    /** Those that come while the disk is being written go there together. */
+    private final BlockingQueue<Map.Entry<Integer, HistoryReply>> replies = new LinkedBlockingQueue<>();
+
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
     private volatile int damageWaiting;
     private volatile boolean isSurveyed;
@@ -81,18 +88,26 @@ public final class Scrubber implements RepairFetcher.Damaged {
     /** Takes an inspected reply to a query for repairs. Any thread may call this. */
     void onReply(int sender, HistoryReply reply) {
         if (repairs.takesReply(sender)) {
-            worker.execute(() -> {
-                if (repairs.apply(reply) > 0) {
-                    observer.onRepaired();
-                    askForRepairs();
-                }
-            });
+            replies.add(Map.entry(sender, reply));
+            worker.execute(this::applyReplies);
         } else if (trims.takesReply(sender)) {
             worker.execute(() -> {
-                if (trims.apply(reply) > 0) {
+                if (trims.apply(List.of(Map.entry(sender, reply)))) {
                     askForRepairs();
                 }
             });
+        }
+    }
+
+    private void applyReplies() {
+        var waiting = new ArrayList<Map.Entry<Integer, HistoryReply>>();
+        replies.drainTo(waiting);
+        if (repairs.apply(waiting)) {
+            observer.onRepaired();
+            noteDamage();
+            if (store.hasRoomForRepairs()) {
+                repairs.goOn(platform.nowMicros() * 1000);
+            }
         }
     }
 
@@ -102,15 +117,19 @@ public final class Scrubber implements RepairFetcher.Damaged {
     }
 
     @Override
-    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        boolean isRefill =
-                store.localLog().belongsInCold(range.partition(), range.first().height());
-        boolean hasHelped = store.repair(range, start);
-        repaired.increment(hasHelped && !isRefill ? 1 : 0);
-        if (start != null) {
-            onPeersStart.accept(start);
-        }
-        return hasHelped;
+    public boolean repair(List<HistoryRepair.Copy> copies) {
+        List<HistoryRepair.Copy> ofTheDisk = copies.stream()
+                .filter(copy -> !store.localLog()
+                        .belongsInCold(
+                                copy.range().partition(), copy.range().first().height()))
+                .toList();
+        List<HistoryRepair.Copy> stored = store.repair(copies);
+        repaired.increment((double) stored.stream().filter(ofTheDisk::contains).count());
+        copies.stream()
+                .map(HistoryRepair.Copy::peersStart)
+                .filter(Objects::nonNull)
+                .forEach(onPeersStart);
+        return !stored.isEmpty();
     }
 
     private void rest() {
@@ -140,11 +159,15 @@ public final class Scrubber implements RepairFetcher.Damaged {
     }
 
     private void askForRepairs() {
+        noteDamage();
+        (store.hasRoomForRepairs() ? repairs : trims).step(platform.nowMicros() * 1000);
+    }
+
+    private void noteDamage() {
         List<Height> waiting = store.damage();
         if (!waiting.isEmpty() || damageWaiting > 0) {
             observer.onDamageWaiting(waiting);
         }
         damageWaiting = waiting.size();
-        (store.hasRoomForRepairs() ? repairs : trims).step(platform.nowMicros() * 1000);
     }
 }

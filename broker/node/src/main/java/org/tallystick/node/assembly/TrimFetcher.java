@@ -13,6 +13,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.history.HistoryRepair;
 
 /**
  * Frees a full disk by the peers' trim points. Its own checkpoints follow records that it has no room for, so it could otherwise trim
@@ -43,7 +44,15 @@ final class TrimFetcher implements RepairFetcher.Damaged {
     }
 
     @Override
-    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+    public boolean repair(List<HistoryRepair.Copy> copies) {
+        boolean hasHelped = false;
+        for (HistoryRepair.Copy copy : copies) {
+            hasHelped |= trim(copy.range(), copy.peersStart());
+        }
+        return hasHelped;
+    }
+
+    private boolean trim(CertifiedRange range, @Nullable LogStart start) {
         if (start == null || start.snapshot().height() <= startOf(range.partition()) || !isOfThisLog(start)) {
             return false;
         }

@@ -6,20 +6,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.local.Founding;
+import org.tallystick.storage.history.HistoryRepair;
 
 class RepairFetcherTest implements PeerSender, RepairFetcher.Damaged {
     private final List<Height> damage = new ArrayList<>();
@@ -65,13 +65,29 @@ class RepairFetcherTest implements PeerSender, RepairFetcher.Damaged {
         assertThat(askedFor).hasSameElementsAs(damage);
     }
 
+    @Test
+    void whileRepairsHelpEveryPeerIsAskedForPlacesOfItsOwn() {
+        IntStream.range(0, 8).forEach(partition -> damage.add(new Height(partition, 0)));
+
+        repairFetcher.goOn(0);
+        assertThat(asked).containsExactly(1, 3, 0);
+        assertThat(askedFor).hasSameElementsAs(damage);
+
+        askedFor.clear();
+        repairFetcher.takesReply(3);
+        repairFetcher.apply(List.of(Map.entry(3, new HistoryReply(HistoryQuery.Purpose.REPAIR, 2, List.of()))));
+        repairFetcher.goOn(1);
+        assertThat(asked).containsExactly(1, 3, 0, 3);
+        assertThat(askedFor).as("those that the others have not been asked for").hasSize(3);
+    }
+
     @Override
     public List<Height> places() {
         return damage;
     }
 
     @Override
-    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+    public boolean repair(List<HistoryRepair.Copy> copies) {
         throw new AssertionError("no reply was applied");
     }
 

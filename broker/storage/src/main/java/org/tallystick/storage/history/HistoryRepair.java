@@ -2,7 +2,9 @@ package org.tallystick.storage.history;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,20 @@ import org.tallystick.storage.state.StoreState;
 public final class HistoryRepair {
     private static final int MAX_COPIES = 8;
 
+    /** A refill asks the store whether its hole goes on after 1, 4 and 16 ranges, and then after each so many. */
+    private static final int MOST_RANGES_UNASKED = 64;
+
+    /** @param peersStart the trim point that came with the range, if any */
+    public record Copy(CertifiedRange range, @Nullable LogStart peersStart) {}
+
+    /** How far a partition's refill has come, in so many ranges without a break. */
+    private record Refill(long lastHeight, int ranges) {
+        boolean isDueToAsk() {
+            return ranges % MOST_RANGES_UNASKED == 0 || ranges == 1 || ranges == 4 || ranges == 16;
+        }
+    }
+
+    private final Map<Integer, Refill> refills = new HashMap<>();
     private final BlockLocator blocks;
     private final StoreState storeState;
     private final LocalLog local;
@@ -56,37 +72,89 @@ public final class HistoryRepair {
         return List.copyOf(blocks.damage.keySet());
     }
 
-    /** Returns whether the range was needed and is now stored. */
-    public synchronized boolean repair(CertifiedRange range, @Nullable LogStart peersStart) throws IOException {
+    /** Returns those that were needed and are now stored. They share one file and its syncs. Of several in a partition, it takes one. */
+    public synchronized List<Copy> repair(List<Copy> copies) throws IOException {
+        var taken = new TreeMap<Integer, Copy>();
+        var incoming = new TreeMap<Integer, IncomingBlock>();
+        var looked = new ArrayList<CertifiedRange>();
+        for (Copy copy : copies) {
+            CertifiedRange range = copy.range;
+            int partition = range.partition();
+            if (taken.containsKey(partition)
+                    || !storeState.bounds(partition).holds(range.last().height())) {
+                continue;
+            }
+            looked.add(range);
+            if (isNeeded(range) && !isOfAnotherBranch(range)) {
+                startOf(range, copy.peersStart).ifPresent(start -> {
+                    taken.put(partition, copy);
+                    incoming.put(
+                            partition,
+                            new IncomingBlock(
+                                    start,
+                                    range.batches().size(),
+                                    range.sizeBytes(),
+                                    range.last().header().timeMillis(),
+                                    storeState.retention(partition),
+                                    (out, _) -> RawRange.of(range).writeWithLengths(out)));
+                });
+            }
+        }
+        if (!taken.isEmpty()) {
+            // Before, so that a copy is not dropped at once, and afterwards, so that it is found and uploaded.
+            taken.values().forEach(this::recall);
+            blocks.archive.add(List.copyOf(incoming.values()), JournalSpan.NONE);
+            taken.values().forEach(this::recall);
+        }
+        for (CertifiedRange range : looked) {
+            Copy stored = taken.get(range.partition());
+            listWhatIsLeft(range, stored != null && stored.range.last().isSameAs(range.last()));
+        }
+        return List.copyOf(taken.values());
+    }
+
+    private void recall(Copy copy) {
+        local.recall(
+                copy.range.partition(),
+                copy.range.first().height() - 1,
+                copy.range.last().height());
+    }
+
+    /** Each look into the object store takes a round trip, so what a refill has just asked for is not looked for again. */
+    private boolean isNeeded(CertifiedRange range) {
+        int partition = range.partition();
+        long first = range.first().height();
+        return (blocks.damage.containsKey(new Height(partition, first - 1)) && local.belongsInCold(partition, first))
+                || !isReadable(partition, first, range.last().height());
+    }
+
+    /** Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins. */
+    private void listWhatIsLeft(CertifiedRange range, boolean isStored) {
         int partition = range.partition();
         long last = range.last().height();
-        if (!storeState.bounds(partition).holds(last)) {
-            return false;
-        }
-        BlockStart start = isReadable(partition, range.first().height(), last) || isOfAnotherBranch(range)
-                ? null
-                : startOf(range, peersStart).orElse(null);
-        if (start != null) {
-            // Before, so that the copy is not dropped at once, and afterwards, so that it is found and uploaded.
-            local.recall(partition, start.parent().height(), last);
-            blocks.archive.add(
-                    List.of(new IncomingBlock(
-                            start,
-                            range.batches().size(),
-                            range.sizeBytes(),
-                            range.last().header().timeMillis(),
-                            storeState.retention(partition),
-                            (out, _) -> RawRange.of(range).writeWithLengths(out))),
-                    JournalSpan.NONE);
-            local.recall(partition, start.parent().height(), last);
-        }
-        // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
         var again = new TreeMap<>(touched);
         again.keySet().forEach(touched::remove);
         again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
-        isReadable(partition, last, last + 1);
-        return start != null;
+        if (isStored && refillGoesOnUnasked(range)) {
+            blocks.damage.merge(new Height(partition, last), last + 1, Math::max);
+        } else {
+            isReadable(partition, last, last + 1);
+        }
+    }
+
+    /** It may fetch three times more than was lost, and at most 63 ranges more. Those leave the disk again like any others. */
+    private boolean refillGoesOnUnasked(CertifiedRange range) {
+        long last = range.last().height();
+        Refill before = refills.remove(range.partition());
+        if (!local.belongsInCold(range.partition(), last + 1)) {
+            return false;
+        }
+        boolean isUnbroken =
+                before != null && before.lastHeight == range.first().height() - 1;
+        var refill = new Refill(last, before != null && isUnbroken ? before.ranges + 1 : 1);
+        refills.put(range.partition(), refill);
+        return !refill.isDueToAsk();
     }
 
     /**
