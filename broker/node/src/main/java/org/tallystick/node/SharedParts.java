@@ -57,7 +57,7 @@ final class SharedParts implements AutoCloseable {
         // Nothing else paces subscribers that are far behind: they get one thread for each that serves clients.
         workers.put(
                 Platform.Job.BACKLOG_READS,
-                own(TaskScheduler.forReads("backlog-reads", threads.clients(), "a client")));
+                own(TaskScheduler.forPatientReads("backlog-reads", threads.clients(), "a client")));
         workers.put(
                 Platform.Job.PEER_READS,
                 own(TaskScheduler.forReads("peer-reads", lanes * PEER_READ_THREADS, "a peer")));

@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,11 @@ import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
@@ -55,36 +56,47 @@ final class LogReader {
         return history.height(partition);
     }
 
+    /** Clients of every level share the governance log's frames, so those are never slim. */
     ReadResult deliveryAfter(int partition, long height, int softLimitBytes, boolean mayBeSlim) {
-        return rangeAfter(partition, height, Long.MAX_VALUE, softLimitBytes, ToClient.Deliver.PREFIX, mayBeSlim);
+        return rangeAfter(
+                partition,
+                height,
+                Long.MAX_VALUE,
+                softLimitBytes,
+                range -> mayBeSlim && partition != Catalog.GOVERNANCE_PARTITION
+                        ? SlimFrame.delivery(range.batches(), range.certificate())
+                        : range.after(ToClient.Deliver.PREFIX));
     }
 
     ReadResult fetch(ToNode.Fetch fetch, int softLimitBytes, boolean mayBeSlim) {
-        long until = Math.max(fetch.untilHeight(), fetch.afterHeight() + 1);
-        Encodable prefix = ToClient.Fetched.prefix(fetch.id(), fetch.partition());
-        return rangeAfter(fetch.partition(), fetch.afterHeight(), until, softLimitBytes, prefix, mayBeSlim);
+        return rangeAfter(
+                fetch.partition(),
+                fetch.afterHeight(),
+                Math.max(fetch.untilHeight(), fetch.afterHeight() + 1),
+                softLimitBytes,
+                range -> mayBeSlim
+                        ? SlimFrame.fetched(fetch.id(), range.batches(), range.certificate())
+                        : range.after(ToClient.Fetched.prefix(fetch.id(), fetch.partition())));
     }
 
     private ReadResult rangeAfter(
-            int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix, boolean mayBeSlim) {
+            int partition, long height, long untilHeight, int softLimitBytes, Function<EncodedRange, byte[]> frameOf) {
         long storedHeight = history.height(partition);
-        EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
-                .flatMap(stored -> mayShow(partition, stored.governanceHeight())
+        EncodedRange range = history.readEncoded(partition, height, untilHeight, softLimitBytes)
+                .flatMap(stored -> mayShow(partition, stored.last().governanceHeight())
                         ? Optional.of(stored)
-                        : cutShort(partition, height, stored.sizeBytes()).map(cut -> EncodedRange.of(prefix, cut)))
-                .map(stored -> anchors.addTo(stored, prefix))
+                        : cutShort(partition, height, stored.sizeBytes()).map(EncodedRange::of))
+                .map(anchors::addTo)
                 .orElse(null);
         if (range == null) {
             return new ReadResult.Gone(trimCovering(partition, height + 1));
         }
-        if (!mayShow(partition, range.governanceHeight())) {
-            return new ReadResult.Withheld(range.governanceHeight());
+        BatchHeader last = range.last();
+        if (!mayShow(partition, last.governanceHeight())) {
+            return new ReadResult.Withheld(last.governanceHeight());
         }
-        // Clients of every level share the governance log's frames.
-        boolean isSlim = mayBeSlim && partition != Catalog.GOVERNANCE_PARTITION;
-        var reply = new Reply(isSlim ? SlimFrame.of(range.bytes()) : range.bytes());
-        var delivery = new Delivery(reply, range.lastHeight(), range.sizeBytes());
-        return new ReadResult.Range(delivery, range.lastHeight() < storedHeight);
+        var delivery = new Delivery(new Reply(frameOf.apply(range)), last.height(), range.sizeBytes());
+        return new ReadResult.Range(delivery, last.height() < storedHeight);
     }
 
     private boolean mayShow(int partition, long namedHeight) {

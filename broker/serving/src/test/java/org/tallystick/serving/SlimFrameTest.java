@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
@@ -40,11 +42,20 @@ class SlimFrameTest {
         return new CertifiedRange(batches, node.attestation(first));
     }
 
+    private static byte[] slim(ToClient plain) {
+        if (plain instanceof ToClient.Fetched(long id, int _, CertifiedRange range)) {
+            EncodedRange bytes = EncodedRange.of(Objects.requireNonNull(range));
+            return SlimFrame.fetched(id, bytes.batches(), bytes.certificate());
+        }
+        EncodedRange bytes = EncodedRange.of(((ToClient.Deliver) plain).range());
+        return SlimFrame.delivery(bytes.batches(), bytes.certificate());
+    }
+
     @Test
     void itMeansWhatThePlainFrameWouldInFewerBytes() {
         CertifiedRange range = range(Limits.MAX_RANGE_BATCHES);
         for (ToClient plain : List.of(new ToClient.Deliver(range), new ToClient.Fetched(-77, 1, range))) {
-            byte[] slim = SlimFrame.of(plain.encode());
+            byte[] slim = slim(plain);
 
             assertThat(ByteReader.decode(slim, ToClient::read).encode()).isEqualTo(plain.encode());
             assertThat(plain.encode().length / 1024.0 / Limits.MAX_RANGE_BATCHES)
@@ -56,7 +67,7 @@ class SlimFrameTest {
     @Test
     void noByteCanChangeWithoutChangingTheLastHashOrTheCertificate() {
         CertifiedRange range = range(3);
-        byte[] slim = SlimFrame.of(new ToClient.Deliver(range).encode());
+        byte[] slim = slim(new ToClient.Deliver(range));
         for (int at = 0; at < slim.length; at++) {
             byte[] altered = slim.clone();
             altered[at] ^= 1;
@@ -87,7 +98,7 @@ class SlimFrameTest {
             batches.add(Batch.after(head, 0, 0, 0, 0, slices));
             head = batches.getLast().head();
         }
-        byte[] slim = SlimFrame.of(new ToClient.Deliver(new CertifiedRange(batches, range(1).certificate())).encode());
+        byte[] slim = slim(new ToClient.Deliver(new CertifiedRange(batches, range(1).certificate())));
 
         assertThat(slim.length).isLessThan(Limits.MAX_RANGE_BYTES / 2);
         assertThatThrownBy(() -> ByteReader.decode(slim, ToClient::read)).hasMessageContaining("too large");

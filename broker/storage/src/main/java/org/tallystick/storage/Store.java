@@ -22,7 +22,6 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Batch;
@@ -372,9 +371,8 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
-    public Optional<EncodedRange> readEncoded(
-            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return rangeReader.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
+    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return rangeReader.readEncoded(partition, afterHeight, untilHeight, softLimitBytes);
     }
 
     @Override

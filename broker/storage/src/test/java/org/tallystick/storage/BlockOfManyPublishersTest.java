@@ -69,12 +69,12 @@ class BlockOfManyPublishersTest {
 
         try (Store store = DataFolder.open(folder, SampleRecords.SEAT, _ -> {})) {
             for (long height = 0; height < head.height(); ) {
-                EncodedRange sent = store.readEncoded(_ -> {}, PARTITION, height, Long.MAX_VALUE, Limits.MIB)
+                EncodedRange sent = store.readEncoded(PARTITION, height, Long.MAX_VALUE, Limits.MIB)
                         .orElseThrow();
                 assertThat(sent.sizeBytes())
                         .as("the range after height %d, which subscribers and peers refuse if it is larger", height)
                         .isLessThanOrEqualTo(Limits.MAX_RANGE_BYTES);
-                height = ByteReader.decode(sent.bytes(), CertifiedRange::read)
+                height = ByteReader.decode(sent.after(_ -> {}), CertifiedRange::read)
                         .last()
                         .height();
             }

@@ -292,12 +292,12 @@ class DamageTest {
     }
 
     private void assertEveryFlipIsCaughtOrHarmless(Store store, String file, int bytes, int share) throws IOException {
-        byte[] good = store.readEncoded(_ -> {}, 1, 0, 1, 1).orElseThrow().bytes();
+        byte[] good = store.readEncoded(1, 0, 1, 1).orElseThrow().after(_ -> {});
         int caught = 0;
         for (int position = 0; position < bytes; position++) {
             testStore.disk.flipBit(file, position);
             try {
-                assertThat(store.readEncoded(_ -> {}, 1, 0, 1, 1).orElseThrow().bytes())
+                assertThat(store.readEncoded(1, 0, 1, 1).orElseThrow().after(_ -> {}))
                         .isEqualTo(good);
             } catch (DamagedHistoryException e) {
                 caught++;

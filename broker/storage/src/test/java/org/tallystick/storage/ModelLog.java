@@ -200,10 +200,10 @@ final class ModelLog {
                 .isEqualTo(ModelStore.hashes(
                         kept.subList(from, from + range.batches().size())));
         assertThat(range.certificate()).isEqualTo(certificates.get(range.last().height()));
-        EncodedRange encoded = history.readEncoded(_ -> {}, partition, first.height() - 1, Long.MAX_VALUE, softLimit)
+        EncodedRange encoded = history.readEncoded(partition, first.height() - 1, Long.MAX_VALUE, softLimit)
                 .orElseThrow();
-        assertThat(Arrays.equals(encoded.bytes(), range.encode())).isTrue();
-        assertThat(encoded.lastHeight()).isEqualTo(range.last().height());
+        assertThat(Arrays.equals(encoded.after(_ -> {}), range.encode())).isTrue();
+        assertThat(encoded.last().height()).isEqualTo(range.last().height());
         assertThat(encoded.sizeBytes()).isEqualTo(range.sizeBytes());
         if (range.sizeBytes() > softLimit) {
             assertThat(history.read(partition, first.height() - 1, 0)

@@ -282,7 +282,7 @@ class OpenBlocksTest {
         IntStream.range(0, 3).forEach(_ -> archiveRound(store));
 
         assertAll(
-                () -> assertThatThrownBy(() -> store.readEncoded(_ -> {}, QUIET, ROWS - 1, Long.MAX_VALUE, 1))
+                () -> assertThatThrownBy(() -> store.readEncoded(QUIET, ROWS - 1, Long.MAX_VALUE, 1))
                         .as("a height that only cold history has")
                         .isInstanceOf(DamagedHistoryException.class),
                 () -> {

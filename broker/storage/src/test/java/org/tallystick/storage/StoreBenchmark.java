@@ -186,10 +186,10 @@ public final class StoreBenchmark {
                     i = next.getAndIncrement()) {
                 int partition = order.get(i);
                 for (long height = store.startHeight(partition); height < store.height(partition); ) {
-                    EncodedRange range = store.readEncoded(_ -> {}, partition, height, Long.MAX_VALUE, Limits.MIB)
+                    EncodedRange range = store.readEncoded(partition, height, Long.MAX_VALUE, Limits.MIB)
                             .orElseThrow();
                     bytes.addAndGet(range.sizeBytes());
-                    height = range.lastHeight();
+                    height = range.last().height();
                 }
             }
         };

@@ -1,6 +1,5 @@
 package org.tallystick.cold.segment;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -53,9 +52,8 @@ public final class SegmentDraft {
         var start = new BlockStart(parent, 0, tree, lastCheckpointMillis, rows);
         var out = new ByteWriter(start.rows().length + batchBytes + 4 * Limits.KIB).put(start);
         int startBytes = out.size();
-        List<ByteBuffer> batches = range.batches();
         ChainHead reached = parent;
-        for (BatchHeader header : slim.write(out, parent, batches.size(), i -> new ByteReader(batches.get(i)), rows)) {
+        for (BatchHeader header : slim.write(out, parent, range.batches(), rows)) {
             MalformedException.require(reached.isFollowedBy(header), "the hash chain is broken");
             reached = ChainHead.at(header);
             tree.append(reached.hash());

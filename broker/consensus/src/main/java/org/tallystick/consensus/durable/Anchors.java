@@ -1,10 +1,9 @@
 package org.tallystick.consensus.durable;
 
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -39,27 +38,18 @@ public final class Anchors {
                 : new CertifiedHeader(proof.chain(), proof.certificate().with(anchor));
     }
 
-    /** @param prefix that with which the range was read */
-    public EncodedRange addTo(EncodedRange range, Encodable prefix) {
+    public EncodedRange addTo(EncodedRange range) {
         Roster roster = rosters.get();
         if (roster.epoch() <= roster.group(0).maxFaulty()) {
             return range;
         }
-        byte[] bytes = range.bytes();
-        int batchesAt = prefix.encode().length + Integer.BYTES;
-        int certificateAt = batchesAt + range.sizeBytes();
-        BatchHeader first = BatchHeader.read(new ByteReader(bytes, batchesAt, BatchHeader.BYTES));
-        QuorumProof certificate = QuorumProof.read(new ByteReader(bytes, certificateAt, bytes.length - certificateAt));
-        Anchor anchor = anchorFor(first, certificate);
-        if (anchor == null) {
-            return range;
-        }
-        byte[] tail = certificate.with(anchor).encode();
-        byte[] anchored = new ByteWriter(certificateAt + tail.length)
-                .raw(bytes, 0, certificateAt)
-                .raw(tail)
-                .array();
-        return new EncodedRange(anchored, range.lastHeight(), range.sizeBytes(), range.governanceHeight());
+        QuorumProof certificate = ByteReader.decode(range.certificate(), QuorumProof::read);
+        Anchor anchor = anchorFor(range.first(), certificate);
+        return anchor == null
+                ? range
+                : new EncodedRange(
+                        range.batches(),
+                        ByteBuffer.wrap(certificate.with(anchor).encode()));
     }
 
     /**

@@ -3,7 +3,6 @@ package org.tallystick.consensus.durable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
@@ -55,9 +54,8 @@ public interface History {
      * Like {@link #read}, for a range that is only passed on: a store can copy checksummed bytes without decoding and
      * hashing them. It should end no later than the first certificate at or above {@code untilHeight}.
      */
-    default Optional<EncodedRange> readEncoded(
-            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return read(partition, afterHeight, softLimitBytes).map(range -> EncodedRange.of(prefix, range));
+    default Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return read(partition, afterHeight, softLimitBytes).map(EncodedRange::of);
     }
 
     /** One batch. A store need not decode and hash the others that share its certificate, which may be a hundred. */

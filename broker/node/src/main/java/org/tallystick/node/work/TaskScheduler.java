@@ -18,6 +18,10 @@ public final class TaskScheduler implements Worker, AutoCloseable {
     private final Thread.UncaughtExceptionHandler onFailure;
 
     public TaskScheduler(String name, int size, Thread.UncaughtExceptionHandler onFailure) {
+        this(name, size, onFailure, () -> {});
+    }
+
+    private TaskScheduler(String name, int size, Thread.UncaughtExceptionHandler onFailure, Runnable onNewThread) {
         this.onFailure = onFailure;
         ThreadFactory named = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
         Map<String, String> logContext = MDC.getCopyOfContextMap();
@@ -25,6 +29,7 @@ public final class TaskScheduler implements Worker, AutoCloseable {
                 size,
                 work -> named.newThread(() -> {
                     MDC.setContextMap(logContext);
+                    onNewThread.run();
                     work.run();
                 }),
                 new ThreadPoolExecutor.DiscardPolicy());
@@ -33,10 +38,16 @@ public final class TaskScheduler implements Worker, AutoCloseable {
 
     /** For tasks that read the log. A read changes nothing, so one that fails is logged, and is no reason to stop the node. */
     public static TaskScheduler forReads(String name, int size, String reader) {
-        return new TaskScheduler(
-                name,
-                size,
-                (_, e) -> LOG.warn(LogLimiter.onceAPeriod(name), "A read of the log for " + reader + " failed.", e));
+        return new TaskScheduler(name, size, warningOf(name, reader));
+    }
+
+    /** The same, on threads that get a core only after all others. See journal/reading-a-backlog.md. */
+    public static TaskScheduler forPatientReads(String name, int size, String reader) {
+        return new TaskScheduler(name, size, warningOf(name, reader), LowPriority::forThisThread);
+    }
+
+    private static Thread.UncaughtExceptionHandler warningOf(String name, String reader) {
+        return (_, e) -> LOG.warn(LogLimiter.onceAPeriod(name), "A read of the log for " + reader + " failed.", e);
     }
 
     /** Once it is closed, it drops what it is given. */

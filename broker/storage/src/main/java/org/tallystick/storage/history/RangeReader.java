@@ -13,9 +13,6 @@ import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.SoundStart;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -81,21 +78,9 @@ public final class RangeReader {
         }
     }
 
-    public Optional<EncodedRange> readEncoded(
-            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return gather(partition, afterHeight, untilHeight, softLimitBytes).map(rawRange -> {
-            int batchBytes = rawRange.batchBytes();
-            byte[] start = prefix.encode();
-            var out = new ByteWriter(start.length
-                    + Integer.BYTES
-                    + batchBytes
-                    + rawRange.certificate().remaining());
-            rawRange.writeTo(out.raw(start).u32(rawRange.batches().size()));
-            BatchHeader last =
-                    BatchHeader.read(new ByteReader(rawRange.batches().getLast()));
-            return new EncodedRange(
-                    out.array(), afterHeight + rawRange.batches().size(), batchBytes, last.governanceHeight());
-        });
+    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return gather(partition, afterHeight, untilHeight, softLimitBytes)
+                .map(raw -> new EncodedRange(raw.batches(), raw.certificate()));
     }
 
     public Optional<BatchLocation> locate(int partition, long height) {

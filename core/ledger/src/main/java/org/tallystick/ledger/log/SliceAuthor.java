@@ -1,6 +1,7 @@
 package org.tallystick.ledger.log;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -17,6 +18,21 @@ public record SliceAuthor(PublisherId id, Signature issuerSignature, long sessio
     @Override
     public void write(ByteWriter out) {
         out.put(id).put(issuerSignature).i64(session).i64(previousSession);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SliceAuthor that
+                && id.equals(that.id)
+                && session == that.session
+                && previousSession == that.previousSession
+                && issuerSignature.equals(that.issuerSignature);
+    }
+
+    /** It is worked out for every slice, and the signature would add only its cost. */
+    @Override
+    public int hashCode() {
+        return 31 * id.hashCode() + Long.hashCode(session);
     }
 
     /** An app chooses its sessions, and so its hash codes. An order keeps a hash map quick even so. */

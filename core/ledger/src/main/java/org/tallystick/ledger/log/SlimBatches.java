@@ -2,11 +2,11 @@ package org.tallystick.ledger.log;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -27,23 +27,19 @@ public final class SlimBatches {
     }
 
     /**
-     * Writes a count, and then so many batches, which are taken from the bytes in which they otherwise travel. Nothing checks their chain.
+     * Writes a count, and then the batches, which are taken from the bytes in which they otherwise travel. Nothing checks their chain.
      *
      * @param parent the head before the first
      * @param rows is moved past them
      */
     public List<BatchHeader> write(
-            ByteWriter out,
-            ChainHead parent,
-            int count,
-            IntFunction<ByteReader> batches,
-            @Nullable SequenceTable rows) {
-        var headers = new ArrayList<BatchHeader>(count);
+            ByteWriter out, ChainHead parent, List<ByteBuffer> batches, @Nullable SequenceTable rows) {
+        var headers = new ArrayList<BatchHeader>(batches.size());
         long timeMillis = parent.timeMillis();
         long governanceHeight = parent.governanceHeight();
-        VarLongs.write(out, count);
-        for (int i = 0; i < count; i++) {
-            ByteReader in = batches.apply(i);
+        VarLongs.write(out, batches.size());
+        for (ByteBuffer batch : batches) {
+            var in = new ByteReader(batch);
             BatchHeader header = BatchHeader.read(in);
             headers.add(header);
             VarLongs.write(out, header.group());

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.wire;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
@@ -22,25 +23,45 @@ public final class SlimFrame {
     /** Its first byte, which no {@link ToClient} has. */
     static final int KIND = 25;
 
+    private static final int MAX_KEPT_SCRATCH_BYTES = Limits.MIB;
+    /** A new array of a guessed size would have to be zeroed, and then copied all the same. */
+    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
     /** @param governanceHeight that of its last batch */
     @SuppressWarnings("ArrayRecordComponent")
     public record Copied(byte[] bytes, long governanceHeight) {}
 
     private SlimFrame() {}
 
-    /** From the plain frame, which is not checked and must have a range. */
-    public static byte[] of(byte[] plain) {
-        var in = new ByteReader(plain);
-        boolean isFetched = !in.skipIfNext(ToClient.Deliver.PREFIX.encode());
-        var out = new ByteWriter(plain.length + Limits.KIB).u8(KIND).bool(isFetched);
-        if (isFetched) {
-            in.skip(1);
-            out.i64(in.i64());
-            // The partition, and the flag before the range.
-            in.skip(Integer.BYTES + 1);
-        }
-        int count = in.u32();
-        BatchHeader first = BatchHeader.read(new ByteReader(plain, in.position(), in.remaining()));
+    /** From the bytes of consecutive batches and of their certificate, which are not checked. */
+    public static byte[] delivery(List<ByteBuffer> batches, ByteBuffer certificate) {
+        return write(begin().bool(false), batches, certificate);
+    }
+
+    /** The same, as the answer to a {@link ToNode.Fetch}. */
+    public static byte[] fetched(long id, List<ByteBuffer> batches, ByteBuffer certificate) {
+        return write(begin().bool(true).i64(id), batches, certificate);
+    }
+
+    /**
+     * The same, from batches that are slim already. Nothing is hashed.
+     *
+     * @param body the batches, and a certificate for the last
+     */
+    public static Copied fetched(long id, ChainHead parent, List<SliceAuthor> authors, ByteReader body) {
+        ByteWriter out = begin().bool(true).i64(id);
+        var slim = new SlimBatches();
+        int lengthAt = out.put(parent).reserve(Integer.BYTES);
+        long governanceHeight = parent.governanceHeight() + slim.copy(out, body, authors);
+        return new Copied(finish(out, lengthAt, body, slim), governanceHeight);
+    }
+
+    private static ByteWriter begin() {
+        return SCRATCH.get().clear().u8(KIND);
+    }
+
+    private static byte[] write(ByteWriter out, List<ByteBuffer> batches, ByteBuffer certificate) {
+        BatchHeader first = BatchHeader.read(new ByteReader(batches.get(0)));
         var parent = new ChainHead(
                 first.partition(),
                 first.height() - 1,
@@ -50,29 +71,16 @@ public final class SlimFrame {
                 first.parent());
         var slim = new SlimBatches();
         int lengthAt = out.put(parent).reserve(Integer.BYTES);
-        slim.write(out, parent, count, index -> in, null);
-        return finish(out, lengthAt, in, slim);
-    }
-
-    /**
-     * The answer to a {@link ToNode.Fetch}, from batches that are slim already. Nothing is hashed.
-     *
-     * @param body the batches, and a certificate for the last
-     */
-    public static Copied fetched(long id, ChainHead parent, List<SliceAuthor> authors, ByteReader body) {
-        var out = new ByteWriter(body.remaining() + 16 * Limits.KIB)
-                .u8(KIND)
-                .bool(true)
-                .i64(id);
-        var slim = new SlimBatches();
-        int lengthAt = out.put(parent).reserve(Integer.BYTES);
-        long governanceHeight = parent.governanceHeight() + slim.copy(out, body, authors);
-        return new Copied(finish(out, lengthAt, body, slim), governanceHeight);
+        slim.write(out, parent, batches, null);
+        return finish(out, lengthAt, new ByteReader(certificate), slim);
     }
 
     private static byte[] finish(ByteWriter out, int lengthAt, ByteReader certificate, SlimBatches slim) {
         BigEndian.putInt(out.array(), lengthAt, out.size() - lengthAt - Integer.BYTES);
         certificate.passOn(certificate.remaining(), out.list(slim.authors()));
+        if (out.size() > MAX_KEPT_SCRATCH_BYTES) {
+            SCRATCH.remove();
+        }
         return out.toArray();
     }
 

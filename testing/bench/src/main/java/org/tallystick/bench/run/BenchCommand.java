@@ -46,6 +46,14 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
     @Option(names = "--pin", description = "Gives each node cores of its own, and the clients the rest.")
     private boolean pins;
 
+    // It is off because it changes what is measured. Turn it on to see what a return costs the nodes, and not what the
+    // subscribers'
+    // own work costs a machine that they share with them. See journal/reading-a-backlog.md.
+    @Option(
+            names = "--returning-yield",
+            description = "Returning subscribers get only idle cores, as if they ran elsewhere.")
+    private boolean returningYield;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -81,7 +89,7 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
         Plan plan = options.plan(workload, List.of());
         try (CorePinning pinning = pins ? CorePinning.start(plan.processCount()) : null;
                 var workspace = new RunWorkspace(out, keep, pinning == null ? List.of() : pinning.commandPrefix())) {
-            return new LocalRun(plan, workspace).run(out);
+            return new LocalRun(plan, workspace, returningYield).run(out);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.LoadStatus;
 import org.tallystick.bench.folder.Plan;
@@ -39,7 +40,10 @@ final class LocalRun {
     private final Progress progress = new Progress();
     private final List<RunWorkspace.Child> started = new ArrayList<>();
 
-    LocalRun(Plan plan, RunWorkspace workspace) {
+    private final boolean returningYield;
+
+    LocalRun(Plan plan, RunWorkspace workspace, boolean returningYield) {
+        this.returningYield = returningYield;
         this.plan = plan;
         this.workspace = workspace;
         workload = plan.workload();
@@ -96,9 +100,14 @@ final class LocalRun {
         var loads = new ArrayList<RunWorkspace.Child>();
         int processes = plan.loadProcesses();
         int cores = Math.min(MachineSize.cores() / 2, 3 * MachineSize.cores() / 4 / processes);
-        for (int i = 0; i < processes; i++) {
-            loads.add(startClients("load-" + i, processes, cores, "load", "--process", "" + i));
+        for (Cohort cohort : plan.cohorts()) {
+            for (int left = cohort.processes(); left > 0; left--) {
+                int i = loads.size();
+                workspace.startsYielding = returningYield && cohort.kind() == Cohort.Kind.RETURNING;
+                loads.add(startClients("load-" + i, processes, cores, "load", "--process", "" + i));
+            }
         }
+        workspace.startsYielding = false;
         var layout = new RunLayout(workload);
         int clients = layout.publishers().size() + layout.subscribers().size();
         await("the clients to connect", () -> {
