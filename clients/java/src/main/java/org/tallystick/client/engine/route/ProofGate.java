@@ -18,7 +18,7 @@ import org.tallystick.ledger.wire.ToClient;
  */
 final class ProofGate {
     /** Well above a subscriber's window and its stripes together. */
-    private static final int MAX_HELD_BYTES = 64 * Limits.MIB;
+    private static final int MAX_HELD_BYTES = 96 * Limits.MIB;
 
     /** What a small message is taken to cost in memory beyond its bytes. */
     private static final int OVERHEAD_BYTES = 256;
