@@ -2,6 +2,7 @@ package org.tallystick.ledger.proof;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -34,6 +35,17 @@ public record CertifiedRange(List<Batch> batches, QuorumProof certificate) imple
             bytes += batches.get(i).sizeBytes();
         }
         return bytes;
+    }
+
+    /** The start of a message, and then the byte form of the range that has these batches and this certificate. */
+    public static byte[] encodeAfter(Encodable prefix, List<ByteBuffer> batches, ByteBuffer certificate) {
+        byte[] start = prefix.encode();
+        int batchBytes = batches.stream().mapToInt(ByteBuffer::remaining).sum();
+        var out = new ByteWriter(start.length + Integer.BYTES + batchBytes + certificate.remaining());
+        out.raw(start).u32(batches.size());
+        batches.forEach(batch -> new ByteReader(batch).passOn(batch.remaining(), out));
+        new ByteReader(certificate).passOn(certificate.remaining(), out);
+        return out.array();
     }
 
     public static CertifiedRange read(ByteReader in) {
