@@ -22,7 +22,6 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Batch;
@@ -293,7 +292,12 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param start the verified trim point that came with it, if any
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        return hasRoomForRepairs() && writeFailure.guard(() -> historyRepair.repair(range, start));
+        return !repair(List.of(new HistoryRepair.Copy(range, start))).isEmpty();
+    }
+
+    /** The same for several at once. Returns those that were needed and are now stored. */
+    public List<HistoryRepair.Copy> repair(List<HistoryRepair.Copy> copies) {
+        return hasRoomForRepairs() ? writeFailure.guard(() -> historyRepair.repair(copies)) : List.of();
     }
 
     /** Repairs can bring more than the disk holds, so like batches they leave the reserve alone. */
@@ -367,9 +371,8 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
-    public Optional<EncodedRange> readEncoded(
-            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return rangeReader.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
+    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return rangeReader.readEncoded(partition, afterHeight, untilHeight, softLimitBytes);
     }
 
     @Override
