@@ -89,6 +89,7 @@ def admit(rig: Rig, m: int, cut: str) -> None:
     rig.must("roster", "status", "--wait", 120)
     rig.mark("members", len(ALL))
     rig.must("roster", "update", rig.roster)
+    rig.issue(f"app{m}", m)
     if rig.liars and len(rig.liars) < most_faulty():
         # The liars are founders, so that at ten members they are a whole quorum of the first roster.
         rig.liars |= set(turned := pick(rig, 1, rig.honest()[: 4 - len(rig.liars)]))
@@ -129,9 +130,9 @@ class Seats(Feature):
 
     def finish(self) -> None:
         rig = self.rig
-        rig.issue("newcomer", ALL[-1])
-        rig.must("publish", "papers", "--receipts", "after", *rig.as_app("newcomer"), stdin=lines("after", 5))
-        read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *rig.as_app("newcomer"))
+        as_newcomer = rig.as_app(f"app{ALL[-1]}")
+        rig.must("publish", "papers", "--receipts", "after", *as_newcomer, stdin=lines("after", 5))
+        read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *as_newcomer)
         rig.expect("G25", read == lines("before", 5) + lines("after", 5), read)
         rig.must("anchor", *(rig.dir / "before").iterdir())
         for folder in ("before", "after"):

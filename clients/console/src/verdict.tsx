@@ -12,7 +12,8 @@ const OFFENCES = {
   "two-proposals": "as leader, backed two different batches in one place",
 };
 
-const RETIRED_KEYS = "It rests on retired keys, or on no more members than may lie today. Anybody who has obtained those keys could have made it.";
+const RETIRED_KEYS =
+  "It rests on retired keys, or on no more members than may lie today. Anybody who has obtained those keys could have made it.";
 
 function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   return (

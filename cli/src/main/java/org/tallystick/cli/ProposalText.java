@@ -87,7 +87,8 @@ final class ProposalText {
         return switch (state) {
             case APPROVED ->
                 "It has passed, but the roster has NOT changed yet"
-                        + (SeatChangeBuilder.newSeatIn(decision.motion(), catalog.roster()).isPresent()
+                        + (SeatChangeBuilder.newSeatIn(decision.motion(), catalog.roster())
+                                        .isPresent()
                                 ? ". The newcomer's nodes can now fetch the history, with \"joining\": true."
                                 : ", and the old keys still count.")
                         + "\nBefore "

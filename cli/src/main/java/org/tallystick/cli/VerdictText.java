@@ -20,8 +20,9 @@ import org.tallystick.ledger.roster.Roster;
 
 /** Says what a file proves. */
 final class VerdictText {
-    static final String RETIRED_KEYS = "NOT CONCLUSIVE. It rests on keys that have since been retired, or on no more members than may lie today, so whoever has"
-            + " obtained those keys could have made it. It is as good as the way in which it was kept.";
+    static final String RETIRED_KEYS =
+            "NOT CONCLUSIVE. It rests on keys that have since been retired, or on no more members than may lie today, so whoever has"
+                    + " obtained those keys could have made it. It is as good as the way in which it was kept.";
 
     private static final String UNSIGNED =
             "The message is logged, but its sender put a wrong signature on it. That this app published it"

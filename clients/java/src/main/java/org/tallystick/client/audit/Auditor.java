@@ -1,6 +1,5 @@
 package org.tallystick.client.audit;
 
-import org.tallystick.ledger.roster.Group;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -39,6 +38,7 @@ import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -228,12 +228,7 @@ public final class Auditor {
                     ? shown.proof()
                     : null;
             if (proof != null) {
-                recoveries.onShown(
-                        log.group(),
-                        member,
-                        proof,
-                        roster(),
-                        onlyMember == null ? Group.MAX_SIZE : 1);
+                recoveries.onShown(log.group(), member, proof, roster(), onlyMember == null ? Group.MAX_SIZE : 1);
             }
         }
     }

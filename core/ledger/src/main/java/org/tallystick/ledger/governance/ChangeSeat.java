@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.log.LevelRule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
