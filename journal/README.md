@@ -43,6 +43,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
+| [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds |
 | [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 | [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |
@@ -90,6 +91,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [handed-keys-under-attack](handed-keys-under-attack.md) | A step counts from its batch's end, a waiting reader says why and reads on, and a publisher that may not read tries every step. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [growing-the-exchange](growing-the-exchange.md) | A view names its number of members, a replica ends at a resize as in a crash, and a newcomer fetches the history before it has a vote. | Holds |
+| [admitting-a-member](admitting-a-member.md) | A proof is judged by the members of its own view, a client asks for its quorum each time, and `tally` refuses only on the word of more than f. | Holds |
 | [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |

@@ -12,6 +12,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
@@ -28,7 +29,7 @@ public record ChangeSeat(SeatChange change) implements Change {
     static final int TYPE = 32;
 
     static final String NEEDS_FOURTH_LEVEL =
-            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level`";
+            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level 4`";
 
     /** A proposal for a later one was malformed there, and so took no number. */
     private static final int LAST_EPOCH_OF_FIRST_LEVEL = 1000;
@@ -49,7 +50,7 @@ public record ChangeSeat(SeatChange change) implements Change {
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         Roster roster = catalog.roster();
-        String objection = catalog.level() < FormatLevel.FOURTH && change.addsASeatTo(roster)
+        String objection = !catalog.has(LevelRule.ADDED_SEATS) && change.addsASeatTo(roster)
                 ? NEEDS_FOURTH_LEVEL
                 : objectionIn(roster);
         return objection != null

@@ -14,6 +14,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Amendment;
@@ -101,7 +102,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
     public boolean lacksANodeIn(Catalog catalog) {
         Roster roster = catalog.roster();
         return (change().replacesAMemberOf(roster)
-                        || (catalog.level() >= FormatLevel.FOURTH && change().addsASeatTo(roster)))
+                        || (catalog.has(LevelRule.ADDED_SEATS) && change().addsASeatTo(roster)))
                 && IntStream.range(roster.foundingGroups(), roster.groups().size())
                         .anyMatch(added -> change().nodeIn(added) == null);
     }
@@ -135,14 +136,14 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                 enactment.change(),
                 batch.height(),
                 batch.header().level() == FormatLevel.FIRST,
-                batch.header().level() >= FormatLevel.THIRD,
+                LevelRule.CREDENTIALS_NAME_THEIR_MEMBER.holdsAt(batch.header().level()),
                 followsARecovery,
                 proof));
     }
 
     /** Why it would have no effect in a batch of that level and time, or null if it would have one. */
     public @Nullable String objectionIn(Roster roster, int level, long timeMillis) {
-        if (level < FormatLevel.FOURTH && change().addsASeatTo(roster)) {
+        if (!LevelRule.ADDED_SEATS.holdsAt(level) && change().addsASeatTo(roster)) {
             return ChangeSeat.NEEDS_FOURTH_LEVEL;
         }
         try {
