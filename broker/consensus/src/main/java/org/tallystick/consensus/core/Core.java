@@ -1,6 +1,5 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.trust.EpochProof;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
-import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
@@ -28,10 +26,9 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
-import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * The only way to change the safety core. Its inputs are what the inspector has verified. Its commands are safe whenever they are
