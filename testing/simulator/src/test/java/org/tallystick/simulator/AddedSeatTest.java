@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.simulator.app.GovernanceApp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -276,6 +277,19 @@ class AddedSeatTest {
         assertThat(readAt(10)).isEqualTo(texts);
         assertThat(exchange.count(Lie.HISTORY_BY_RETIRED_KEYS)).isPositive();
         assertThat(exchange.count(Milestone.ANCHOR_SERVED)).isPositive();
+    }
+
+    @Test
+    void aCandidateIsServedNoLongerOnceItsProposalHasExpired() {
+        SeatChange change = members.nextSeat();
+        BooleanSupplier isCaughtUp = exchange.startCandidates(change);
+        long expiresAtMillis = exchange.context().world().trueDateMillis() + 10_000;
+        GovernanceApp.enact(exchange.context(), 0, List.of(new ChangeSeat(change)), expiresAtMillis, () -> {});
+        exchange.runUntil(isCaughtUp);
+
+        exchange.runFor(30 * SECOND);
+
+        assertThat(isCaughtUp.getAsBoolean()).isFalse();
     }
 
     @Test

@@ -78,6 +78,12 @@ class SeedsTest {
                 .contains(Milestone.RECOVERY_ENACTED, Milestone.PROGRESS_RESUMED);
     }
 
+    @Test
+    void seatsThatAreAddedInAStormBreakNothing() {
+        assertThat(coverageOf(6, Set.of(Variant.RESIZES)).seen(Milestone.class))
+                .contains(Milestone.SEAT_ADDED, Milestone.CANDIDATE_CAUGHT_UP, Milestone.PROGRESS_RESUMED);
+    }
+
     private static Coverage coverageOf(int seeds, Set<Variant> variants) {
         List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, seeds)
                 .parallel()

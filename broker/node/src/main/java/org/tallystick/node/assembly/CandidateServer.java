@@ -43,11 +43,11 @@ public final class CandidateServer {
     void learnFrom(Replica replica) {
         recovery = replica.recovery();
         Catalog catalog = replica.catalog();
-        if (catalog.head().height() != heightSeen && platform.nowMicros() >= nextLookAt) {
+        if ((catalog.head().height() != heightSeen || !approved.isEmpty()) && platform.nowMicros() >= nextLookAt) {
             heightSeen = catalog.head().height();
             nextLookAt = platform.nowMicros() + LOOK_GAP_MICROS;
             approved = catalog.decisions()
-                    .approvedSeats()
+                    .approvedSeatsAt(platform.dateMillis())
                     .flatMap(change -> Stream.ofNullable(change.nodeIn(seat.groupId())))
                     .map(node -> node.keys().signing())
                     .toList();

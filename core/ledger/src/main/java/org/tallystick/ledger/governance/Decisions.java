@@ -42,17 +42,23 @@ public final class Decisions {
 
     /** The changes of the roster that are open or approved. */
     Stream<SeatChange> pendingChanges() {
-        return changesThatAre(Decision.State::isPending);
+        return changesThatAre(Decision.State::isPending, catalog.head().timeMillis());
     }
 
     /** The changes that would add the next seat, and lack only their enactment. */
     public Stream<SeatChange> approvedSeats() {
-        return changesThatAre(Decision.State.APPROVED::equals).filter(change -> change.addsASeatTo(catalog.roster()));
+        return approvedSeatsAt(catalog.head().timeMillis());
     }
 
-    private Stream<SeatChange> changesThatAre(Predicate<Decision.State> wanted) {
+    /** The same without those that have expired by then, which an idle log does not note. */
+    public Stream<SeatChange> approvedSeatsAt(long millis) {
+        return changesThatAre(Decision.State.APPROVED::equals, Math.max(millis, catalog.head().timeMillis()))
+                .filter(change -> change.addsASeatTo(catalog.roster()));
+    }
+
+    private Stream<SeatChange> changesThatAre(Predicate<Decision.State> wanted, long millis) {
         return all.stream()
-                .filter(decision -> wanted.test(decision.stateAt(catalog.head().timeMillis())))
+                .filter(decision -> wanted.test(decision.stateAt(millis)))
                 .map(decision -> decision.motion().changes().get(0))
                 .filter(ChangeSeat.class::isInstance)
                 .map(change -> ((ChangeSeat) change).change());

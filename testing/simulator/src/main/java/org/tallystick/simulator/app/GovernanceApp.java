@@ -35,8 +35,13 @@ public final class GovernanceApp {
 
     /** Returns the process that does so. */
     public static AppProcess enact(GroupContext context, int proposer, List<Change> changes, Runnable whenEnacted) {
+        return enact(context, proposer, changes, Retention.UNLIMITED, whenEnacted);
+    }
+
+    public static AppProcess enact(
+            GroupContext context, int proposer, List<Change> changes, long expiresAtMillis, Runnable whenEnacted) {
         SimulatedMembers founders = context.founders();
-        var motion = new Motion(proposer, context.dice().nextLong(), Retention.UNLIMITED, "", changes);
+        var motion = new Motion(proposer, context.dice().nextLong(), expiresAtMillis, "", changes);
         context.world().trace("office", () -> "proposes " + changes);
         var app = new GovernanceApp(context, proposer, whenEnacted);
         app.submit(
