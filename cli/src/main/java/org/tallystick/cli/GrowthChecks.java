@@ -76,12 +76,15 @@ final class GrowthChecks {
         });
     }
 
-    void beforeEnacting() {
+    /** @param hasARival whether another newcomer is approved too. The nodes do not say which of them has caught up */
+    void beforeEnacting(boolean hasARival) {
         beforeApproving();
-        String join = "Start the nodes of " + newcomer
+        String join = hasARival
+                ? "Another proposal for this seat has passed too. Have its proposer run `tally proposal reject`, and try again."
+                : "Start the nodes of " + newcomer
                 + " with \"joining\": true in their node.json, and try again once they have caught up. `tally roster status` shows that.";
         IntStream.range(0, roster.groups().size())
-                .filter(group -> !progress.hasACandidateCaughtUpIn(group))
+                .filter(group -> hasARival || !progress.hasACandidateCaughtUpIn(group))
                 .forEach(group -> {
                     long history = vouched(group, this::usedBytes);
                     if (history > LITTLE_HISTORY_BYTES) {

@@ -64,7 +64,11 @@ final class RosterChangeCommands {
                 SeatChange change = enactment.change();
                 if (change.addsASeatTo(client.roster())) {
                     GrowthChecks.refuseOverlap(overlaps);
-                    GrowthChecks.ask(client, change).beforeEnacting();
+                    boolean hasARival = client.governance()
+                            .read(catalog -> !catalog.decisions().approvedSeats().allMatch(change::equals))
+                            .join()
+                            .value();
+                    GrowthChecks.ask(client, change).beforeEnacting(hasARival);
                 } else if (!overlaps && client.roster().epoch() < change.epoch()) {
                     RosterProgress.ask(client).requireComplete();
                 }

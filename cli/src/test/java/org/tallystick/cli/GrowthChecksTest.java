@@ -34,19 +34,21 @@ class GrowthChecksTest {
 
     @Test
     void aNewcomerMustFetchALongHistoryBeforeItsSeatBegins() {
-        checks(4, 0, 4, Map.of(USED, GIB)).beforeEnacting();
+        checks(4, 0, 4, Map.of(USED, GIB)).beforeEnacting(false);
         checks(4, 0, 4, Map.of(USED, 2 * GIB)).beforeApproving();
-        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting();
+        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false);
 
-        assertThatThrownBy(checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L))::beforeEnacting)
+        assertThatThrownBy(() -> checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false))
                 .hasMessageContainingAll("yet to fetch", "joining");
+        assertThatThrownBy(() -> checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(true))
+                .hasMessageContaining("Another proposal for this seat");
     }
 
     @Test
     void theLargerQuorumMustBeThereWithoutANewcomerThatIsNot() {
-        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L)).beforeEnacting();
+        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L)).beforeEnacting(false);
 
-        assertThatThrownBy(checks(4, 1, 0, Map.of())::beforeEnacting)
+        assertThatThrownBy(() -> checks(4, 1, 0, Map.of()).beforeEnacting(false))
                 .hasMessageContaining("5 members need 4 votes, and only 3");
         assertThatThrownBy(checks(4, 0, 2, Map.of("recovery.awaited", 1L))::beforeApproving)
                 .hasMessageContaining("would halt");
