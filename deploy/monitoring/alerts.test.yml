@@ -484,6 +484,40 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickOverloaded, exp_alerts: []}
 
+  - name: TallystickGroupNearlyFull fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_replica_usual_percent{member="a",group="0"}', values: 64x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGroupNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The replica of a in group 0 is nearly full.", runbook: "docs/guides/operations.md#tallystickgroupnearlyfull"}
+  - name: TallystickGroupNearlyFull stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_replica_usual_percent{member="a",group="0"}', values: 55x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGroupNearlyFull, exp_alerts: []}
+
+  - name: TallystickGroupNotRunning fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_groups_not_running{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGroupNotRunning
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a lists a group that is not running.", runbook: "docs/guides/operations.md#tallystickgroupnotrunning"}
+  - name: TallystickGroupNotRunning stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_groups_not_running{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGroupNotRunning, exp_alerts: []}
+
   - name: TallystickOpenFilesRunningOut fires
     interval: 1m
     input_series:

@@ -171,6 +171,22 @@ groups:
           summary: "The node of {{ $labels.member }} is offered more than it can take."
           runbook: docs/guides/operations.md#tallystickoverloaded
 
+      - alert: TallystickGroupNearlyFull
+        expr: tallystick_replica_usual_percent >= 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replica of {{ $labels.member }} in group {{ $labels.group }} is nearly full."
+          runbook: docs/guides/operations.md#tallystickgroupnearlyfull
+
+      - alert: TallystickGroupNotRunning
+        expr: tallystick_groups_not_running > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node of {{ $labels.member }} lists a group that is not running."
+          runbook: docs/guides/operations.md#tallystickgroupnotrunning
+
       - alert: TallystickOpenFilesRunningOut
         expr: process_files_open_files{job="tallystick"} / process_files_max_files > 0.8
         for: 5m

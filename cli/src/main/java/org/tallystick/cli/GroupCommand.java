@@ -42,7 +42,7 @@ final class GroupCommand {
                             description = "One for each member, in the roster's order.")
                     List<Path> nodes,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
-        var group = new Group(nodes.stream().map(PublicFiles::readNode).toList());
+        var group = new Group(nodes.stream().map(file -> PublicFiles.readNode(file, number)).toList());
         CharterFile.write(NewFiles.require(out), new Charter(number, group, List.of()));
         System.out.println("Wrote " + out + ". Send it to every member to sign.");
     }
@@ -69,7 +69,7 @@ final class GroupCommand {
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         if (draft.group().size() != roster.members().size()
-                || !draft.group().node(member).equals(PublicFiles.readNode(mine))) {
+                || !draft.group().node(member).equals(PublicFiles.readNode(mine, draft.number()))) {
             throw new CommandException(
                     "The draft does not have " + mine + " in the place of " + roster.memberName(member)
                             + ", so nothing was signed. Send that file again to whoever assembled it, and tell the other members.");

@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.node.monitor.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,16 @@ final class GroupLoads {
     static GroupLoads ask(TallyClient client) {
         List<MemberStatus> nodes = client.status(false).join();
         return new GroupLoads(client.roster(), nodes);
+    }
+
+    /** What more than f of the group's replicas reach, so that liars cannot make it up. */
+    static long replicaPercent(GroupHealth health, int maxFaulty) {
+        return health.answers().stream()
+                .map(node -> node.counters().getOrDefault(ReplicaLoad.PERCENT, 0L))
+                .sorted(Comparator.reverseOrder())
+                .skip(maxFaulty)
+                .findFirst()
+                .orElse(0L);
     }
 
     private static long median(List<NodeStatus> answers, ToLongFunction<NodeStatus> figure) {

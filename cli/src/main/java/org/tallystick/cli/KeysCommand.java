@@ -1,5 +1,17 @@
 package org.tallystick.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.node.Preflight;
+import org.tallystick.node.GroupFiles;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import org.tallystick.client.TallyClient;
@@ -59,16 +71,82 @@ final class KeysCommand {
                             required = true,
                             description = "Where every member's apps will reach it.")
                     String clientAddress,
-            @Option(names = "--out", paramLabel = "FILE", defaultValue = "node.key", description = OUT) Path out,
-            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) {
-        var keys = PrivateKeys.generate(random);
-        var node = new NodeEntry(keys.publicKeys(), Address.parse(peerAddress), Address.parse(clientAddress));
-        if (node.peerAddress().equals(node.clientAddress())) {
+            @Option(
+                            names = "--groups",
+                            paramLabel = "LIST",
+                            description =
+                                    "Make a folder with keys for these groups, as in 0-3. With `auto`, for as many as this"
+                                            + " machine calls for. Group N listens on the two ports plus N.")
+                    @Nullable
+                    String groups,
+            @Option(
+                            names = "--out",
+                            paramLabel = "FILE",
+                            description = "The secret key file to write. Default: node.key, or with --groups the folder keys.")
+                    @Nullable
+                    Path given,
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) throws IOException {
+        Address peers = Address.parse(peerAddress);
+        Address clients = Address.parse(clientAddress);
+        if (peers.equals(clients)) {
             throw new CommandException("A node needs two different ports, one for peers and one for clients.");
         }
-        PublicFiles.writeNode(writeSecret(out, keys, encrypts), node);
-        FirstStart.permitInPlace(out);
+        Path out = given != null ? given : Path.of(groups == null ? "node.key" : "keys");
+        if (groups == null) {
+            var keys = PrivateKeys.generate(random);
+            var node = new NodeEntry(keys.publicKeys(), peers, clients);
+            PublicFiles.writeNode(writeSecret(out, keys, encrypts), node);
+            FirstStart.permitInPlace(out);
+        } else {
+            writeGroups(out, groupsOf(groups), peers, clients, encrypts);
+        }
         tell(out);
+    }
+
+    private static List<Integer> groupsOf(String option) {
+        if (!option.equals("auto")) {
+            return GroupList.parse("--groups", option);
+        }
+        int cores = Runtime.getRuntime().availableProcessors();
+        long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        int count = Preflight.groupsFor(cores, memoryBytes);
+        System.out.println("This machine has " + SafeText.count(cores, "core") + " and " + (memoryBytes >> 30)
+                + " GiB, which call for " + SafeText.count(count, "group") + ".");
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    private void writeGroups(Path folder, List<Integer> groups, Address peers, Address clients, boolean encrypts) throws IOException {
+        Path publicFile = NewFiles.require(publicFileOf(NewFiles.require(folder)));
+        var secrets = new TreeMap<Integer, PrivateKeys>();
+        var nodes = new TreeMap<Integer, NodeEntry>();
+        var addresses = new HashSet<Address>();
+        for (int group : groups) {
+            var keys = PrivateKeys.generate(random);
+            var node = new NodeEntry(
+                    keys.publicKeys(),
+                    new Address(peers.host(), peers.port() + group),
+                    new Address(clients.host(), clients.port() + group));
+            if (!addresses.add(node.peerAddress()) || !addresses.add(node.clientAddress())) {
+                throw new CommandException("Nothing was written. Each group adds its number to both ports, so they must be "
+                        + (groups.getLast() - groups.getFirst() + 1) + " or more apart.");
+            }
+            secrets.put(group, keys);
+            nodes.put(group, node);
+        }
+        var passphrase = encrypts ? Passphrase.toProtect(folder) : null;
+        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        secrets.forEach((group, keys) -> {
+            KeyFile.write(GroupFiles.keyFile(folder, group), keys, passphrase);
+            FirstStart.permitInPlace(GroupFiles.keyFile(folder, group));
+        });
+        PublicFiles.writeGroups(publicFile, nodes);
+        if (groups.size() > 1) {
+            NodeEntry first = nodes.firstEntry().getValue();
+            NodeEntry last = nodes.lastEntry().getValue();
+            System.out.println("The groups listen for peers on the ports " + first.peerAddress().port() + " to "
+                    + last.peerAddress().port() + ", and for clients on " + first.clientAddress().port() + " to "
+                    + last.clientAddress().port() + ".");
+        }
     }
 
     @Command(description = "Make an app's keys, and beside them a public file for `tally credential issue`.")

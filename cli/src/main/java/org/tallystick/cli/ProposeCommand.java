@@ -132,7 +132,7 @@ final class ProposeCommand {
                             names = "--group",
                             paramLabel = "N",
                             split = ",",
-                            description = "Each file's group. Default: 0, 1 and so on.")
+                            description = "Each file's group, unless the files name theirs. Default: 0, 1 and so on.")
                     @Nullable
                     List<Integer> groups,
             @Option(
@@ -142,8 +142,9 @@ final class ProposeCommand {
                     @Nullable
                     String owner,
             @Mixin ProposalOptions proposal) {
-        List<SeatChange.Node> nodes = SeatChangeBuilder.byGroup(
-                files.stream().map(PublicFiles::readNode).toList(), groups);
+        List<SeatChange.Node> nodes = NodeFiles.byGroup(files, groups).entrySet().stream()
+                .map(node -> new SeatChange.Node(node.getKey(), node.getValue()))
+                .toList();
         proposal.propose(
                 (catalog, member) -> SeatChangeBuilder.nodes(catalog.roster(), owner == null ? member : owner, nodes));
     }

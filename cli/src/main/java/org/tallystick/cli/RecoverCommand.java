@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {RecoverSignCommand.class, RecoverRescueCommand.class, RecoverOpenCommand.class})
 final class RecoverCommand {
     static final String FOLDER = "The recovery's folder, with the other members' files.";
-    static final String CONFIG = "The configuration of the node, which must be stopped.";
+    static final String CONFIG = "The configuration of the node, whose groups in question must be stopped.";
 
     @Command(
             description =
@@ -42,9 +44,13 @@ final class RecoverCommand {
                             required = true,
                             description =
                                     "The same for all members, and above that of any earlier attempt. The first is 1.")
-                    int number)
+                    int number,
+            @Mixin RecoveryGroups groups)
             throws IOException {
-        NodeRecovery node = nodeOf(config, folder);
+        RecoveryGroups.inEach(groups.toReport(config, folder), (group, own) -> report(nodeOf(config, group, own), number));
+    }
+
+    private static void report(NodeRecovery node, int number) throws IOException {
         NodeRecovery.Reported reported = node.report(number);
         System.out.println("Wrote " + node.reportFile() + ", report " + reported.hash() + ". Send it to every member.\n"
                 + "Partitions with batches: " + reported.partitions() + ". The roster's epoch: " + reported.epoch()
@@ -58,9 +64,30 @@ final class RecoverCommand {
                     "If `sign` asks for it: write the batches that too few others hold, or another group's copy of the governance log.")
     void supply(
             @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
-            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+            @Mixin RecoveryGroups groups)
             throws IOException {
-        NodeRecovery node = nodeOf(config, folder);
+        Map<Integer, Path> underWay = groups.underWay(config, folder);
+        Path ofRoot = RecoveryGroups.within(folder).get(GroupTree.ROOT);
+        var copies = new TreeMap<Integer, Path>();
+        if (ofRoot != null) {
+            groups.namedOrAll(config).stream()
+                    .filter(group -> group != GroupTree.ROOT && group <= GroupTree.MAX_CHILDREN)
+                    .forEach(group -> copies.put(group, ofRoot));
+        }
+        RecoveryGroups.Step step = (group, own) -> supply(nodeOf(config, group, own), own);
+        try {
+            if (!underWay.isEmpty() || copies.isEmpty()) {
+                RecoveryGroups.inEach(underWay, step);
+            }
+        } finally {
+            if (!copies.isEmpty()) {
+                RecoveryGroups.inEach(copies, step);
+            }
+        }
+    }
+
+    private static void supply(NodeRecovery node, Path folder) throws IOException {
         long bytes = node.supply(RecoveryReceipts.in(folder, node.roster()).values());
         System.out.println(
                 "Wrote " + node.batchesFile() + ", " + SafeText.count(bytes, "byte") + ". Send it to every member.");
@@ -71,9 +98,14 @@ final class RecoverCommand {
                     "3. Each operator, also of a node that did not report: apply the signed recovery to the node's data.")
     void enact(
             @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
-            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+            @Mixin RecoveryGroups groups)
             throws IOException {
-        NodeRecovery.Enacted enacted = nodeOf(config, folder).enact();
+        RecoveryGroups.inEach(groups.underWay(config, folder), (group, own) -> enact(nodeOf(config, group, own)));
+    }
+
+    private static void enact(NodeRecovery node) throws IOException {
+        NodeRecovery.Enacted enacted = node.enact();
         System.out.println("Recovery " + enacted.plan().number() + " of group "
                 + enacted.plan().group() + " is enacted on this node, by plan "
                 + enacted.plan().fingerprint() + ".");
@@ -101,12 +133,14 @@ final class RecoverCommand {
         try (TallyClient client = governance.connect()) {
             Roster roster = GovernanceSource.valueOf(
                     client.governance().read(Catalog::roster).join());
+            RecoveryGroups.inEachFolder(folder, (_, own) -> {
             RecoveryPlan plan = client.governance()
-                    .record(new RecoveryFolder(folder, roster).approvedRecovery())
+                    .record(new RecoveryFolder(own, roster).approvedRecovery())
                     .join()
                     .plan();
             System.out.println(
                     "Recovery " + plan.number() + " of group " + plan.group() + " is in the governance log.");
+            });
         }
     }
 
@@ -168,8 +202,8 @@ final class RecoverCommand {
                         : "partition ID " + loss.partition());
     }
 
-    private static NodeRecovery nodeOf(Path config, Path folder) {
-        return new NodeRecovery(NodeConfig.read(config), folder, RecoverCommand::note);
+    private static NodeRecovery nodeOf(Path config, int group, Path folder) {
+        return new NodeRecovery(NodeConfig.read(config, group), folder, RecoverCommand::note);
     }
 
     static void note(String text) {

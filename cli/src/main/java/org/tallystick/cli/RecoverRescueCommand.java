@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,16 +40,25 @@ final class RecoverRescueCommand implements Callable<Integer> {
     @Mixin
     private KeyringOptions keyring = new KeyringOptions();
 
+    @Mixin
+    private RecoveryGroups groups = new RecoveryGroups();
+
     @Override
     public Integer call() throws IOException {
-        NodeConfig node = NodeConfig.read(config);
+        Map<Integer, Path> byGroup = groups.underWay(config, folder);
+        RecoveryGroups.inEach(
+                byGroup,
+                (group, own) -> rescue(NodeConfig.read(config, group), own, byGroup.size() == 1 ? out : Path.of(out + ".group-" + group)));
+        return 0;
+    }
+
+    private void rescue(NodeConfig node, Path own, Path to) throws IOException {
         Roster roster = node.seat().roster();
-        var rescue = new Rescue(node, folder, RecoverCommand::note);
-        try (var file = new RescueFile(out, roster, sealedLines(rescue, roster))) {
+        var rescue = new Rescue(node, own, RecoverCommand::note);
+        try (var file = new RescueFile(to, roster, sealedLines(rescue, roster))) {
             rescue.writeTo(file);
             System.out.println(file.summary("This node holds no intact message that the recovery gives up."));
         }
-        return 0;
     }
 
     private SealedLines sealedLines(Rescue rescue, Roster roster) {

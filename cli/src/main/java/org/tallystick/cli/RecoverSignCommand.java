@@ -90,12 +90,25 @@ final class RecoverSignCommand implements Callable<Integer> {
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
+        RecoveryGroups.inEachFolder(folder, (group, own) -> sign(own, earlierOf(group), roster, authority, signer));
+        return 0;
+    }
+
+    private List<Path> earlierOf(int group) throws IOException {
+        var folders = new ArrayList<Path>();
+        for (Path given : earlier) {
+            folders.add(RecoveryGroups.within(given).getOrDefault(group, given));
+        }
+        return folders;
+    }
+
+    private void sign(Path own, List<Path> earlierFolders, Roster roster, SigningKey authority, int signer) throws IOException {
         var review = new RecoveryReview(
-                folder,
+                own,
                 group -> withGroup(roster, group),
                 signer,
-                RecoveryReceipts.in(folder, roster),
-                earlier,
+                RecoveryReceipts.in(own, roster),
+                earlierFolders,
                 doesWithoutEarlier);
         review.receiptsLeftOut().forEach(RecoveryReceipts::leaveOut);
         if (!review.isApproved()) {
@@ -111,14 +124,13 @@ final class RecoverSignCommand implements Callable<Integer> {
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
-            return 0;
+            return;
         }
         rememberPlan(review.plan(), roster, signer);
         Path approval = review.sign(authority);
         System.out.println("Wrote " + approval + ". Send it to every member. This plan has "
                 + review.approvers().size() + " approvals here, and needs "
                 + roster.group(0).quorum() + ".");
-        return 0;
     }
 
     private Roster withGroup(Roster roster, int group) {

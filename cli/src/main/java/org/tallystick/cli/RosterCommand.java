@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import java.util.stream.Collectors;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,13 @@ final class RosterCommand {
                             index = "1..*",
                             arity = "1..*",
                             paramLabel = "NODE.pub",
-                            description = "Its nodes' public files: one for each group, in order.")
+                            description = "Its nodes' public files. Those that name no group go in the order of their groups.")
                     List<Path> nodes,
             @Option(names = "--authority", paramLabel = "FILE", required = true, description = AUTHORITY)
                     Path authorityFile,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
         var member = new Member(name, readAuthority(authorityFile).verifyingKey());
-        new MemberFile(member, nodes.stream().map(PublicFiles::readNode).toList()).write(NewFiles.require(out));
+        new MemberFile(member, NodeFiles.fromGroupZero(nodes)).write(NewFiles.require(out));
         System.out.println("Wrote " + out + ". It holds no secret. Keep a copy, and send it to the other members.");
     }
 
@@ -63,14 +64,40 @@ final class RosterCommand {
                             converter = Units.Disk.class,
                             defaultValue = MemberFile.USUAL_DISK_GIB + "GiB",
                             description =
-                                    "The smallest disk of any node. The members' limits are set to fit it. Default: 1TiB.")
+                                    "The smallest disk of any node. Its groups divide it, and the members' limits are set to fit that. Default: 1TiB.")
                     int diskGib,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
-        Roster roster = MemberFile.assemble(
-                name, diskGib, members.stream().map(MemberFile::read).toList());
+        List<MemberFile> files = members.stream().map(MemberFile::read).toList();
+        Roster roster = MemberFile.assemble(name, diskGibOfAGroup(diskGib, files), files);
         RosterFile.write(NewFiles.require(out), roster);
         System.out.println("Wrote " + out + ". Send it to every member to inspect and sign.");
+        int groups = roster.groups().size();
+        if (files.stream().anyMatch(file -> file.nodes().size() > groups)) {
+            System.out.println("It has " + SafeText.count(groups, "group") + ", because there are keys for no more from "
+                    + files.stream()
+                            .filter(file -> file.nodes().size() == groups)
+                            .map(file -> file.member().name())
+                            .collect(Collectors.joining(", "))
+                    + ". The others' further keys stay unused.");
+        }
         System.out.println(LimitCommand.atFounding(roster));
+    }
+
+    /** The groups that have one host share its disk, and the members' limits hold in each (P9). */
+    private static int diskGibOfAGroup(int diskGib, List<MemberFile> files) {
+        int groups = MemberFile.groupsOfAll(files);
+        long sharers = files.stream()
+                .flatMap(file -> file.nodes().stream()
+                        .limit(groups)
+                        .collect(Collectors.groupingBy(node -> node.peerAddress().host(), Collectors.counting()))
+                        .values()
+                        .stream())
+                .reduce(1L, Math::max);
+        if (diskGib / sharers < Roster.MIN_DISK_GIB) {
+            throw new CommandException("Nothing was written, because " + sharers + " groups share one machine, and each needs "
+                    + Roster.MIN_DISK_GIB + " GiB of its disk. Have that member make keys for fewer groups.");
+        }
+        return (int) (diskGib / sharers);
     }
 
     @Command(description = "3. Each member: show a roster, who has signed it, and the fingerprint to compare.")
@@ -82,7 +109,7 @@ final class RosterCommand {
         RosterFile draft = RosterFile.readDraft(file);
         Roster roster = draft.roster();
         System.out.println("Exchange " + roster.name() + ": " + roster.members().size() + " members, of which "
-                + roster.group(0).maxFaulty() + " may fail or lie.");
+                + roster.group(0).maxFaulty() + " may fail or lie. It has " + SafeText.count(roster.groups().size(), "group") + ".");
         System.out.println(
                 roster.diskGib() == Roster.NO_DISK_STATED
                         ? "It states no disk, so nothing keeps one member from filling the disks."
@@ -91,8 +118,13 @@ final class RosterCommand {
             print(draft, member);
         }
         if (mine != null) {
+            MemberFile own = MemberFile.read(mine);
             System.out.println("\nThe keys and addresses of "
-                    + roster.memberName(MemberFile.read(mine).placeIn(roster)) + " are exactly those in " + mine + ".");
+                    + roster.memberName(own.placeIn(roster)) + " are exactly those in " + mine + ".");
+            if (own.nodes().size() > roster.groups().size()) {
+                System.out.println("That file has keys for " + own.nodes().size() + " groups, and the exchange is founded with "
+                        + roster.groups().size() + ". Check that this is what the smallest machine calls for.");
+            }
         }
         if (roster.epoch() > 0) {
             System.out.println(

@@ -23,21 +23,10 @@ final class SeatChangeBuilder {
         return change(roster, seat, roster.members().get(seat), true, nodes);
     }
 
-    /** @param groups each node's, or null if they count from 0 */
-    static List<SeatChange.Node> byGroup(List<NodeEntry> nodes, @Nullable List<Integer> groups) {
-        if (groups != null
-                && (groups.size() != nodes.size()
-                        || groups.stream()
-                                        .filter(group -> group >= 0)
-                                        .distinct()
-                                        .count()
-                                != nodes.size())) {
-            throw new CommandException(
-                    "Nothing was proposed: --group must name a different group for each file, such as 0,2.");
-        }
+    /** They count from group 0. */
+    static List<SeatChange.Node> byGroup(List<NodeEntry> nodes) {
         return IntStream.range(0, nodes.size())
-                .mapToObj(i -> new SeatChange.Node(groups == null ? i : groups.get(i), nodes.get(i)))
-                .sorted(Comparator.comparingInt(SeatChange.Node::group))
+                .mapToObj(group -> new SeatChange.Node(group, nodes.get(group)))
                 .toList();
     }
 
@@ -52,7 +41,7 @@ final class SeatChangeBuilder {
 
     static List<Change> member(Roster roster, String leaving, MemberFile successor) {
 
-        return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes(), null));
+        return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes()));
     }
 
     static boolean isAskedBy(Motion motion) {

@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.node.monitor.ReplicaLoad;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
@@ -129,6 +130,10 @@ final class StatusCommand implements Callable<Integer> {
                     group,
                     health.describe()
                             + health.advice().map(advice -> " " + advice).orElse(""));
+            Optional<String> load = ReplicaLoad.warningAt(GroupLoads.replicaPercent(health, roster.group(group).maxFaulty()));
+            if (load.isPresent()) {
+                notes.add(group, "NEARLY FULL. " + load.get() + " " + ReplicaLoad.ADVICE);
+            }
             for (int member : health.membersWithFullShares()) {
                 isOwnShareFull |= member == ownSeat;
                 notes.add(

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import java.util.stream.IntStream;
+import org.tallystick.config.RosterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +11,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.storage.journal.FolderStamp;
 
 /**
- * Where a node's configuration puts one group's keys, data and ports. With "group" each setting is the thing itself. With "groups",
+ * Where a node's configuration puts one group's keys, data and ports. With one key file, each setting is the thing itself. Otherwise
  * the paths are folders that hold a part for each group, and the ports are those of group 0.
  *
  * @param next the key file to go on with, if there is one
@@ -24,20 +26,27 @@ public record GroupFiles(Path keys, @Nullable Path next, Path data, int portOffs
     /** The groups that a configuration lists, of those up to {@code max}. */
     static List<Integer> listedIn(JsonSection in, int max) {
         boolean hasOne = in.has("group");
-        if (!in.has("groups")) {
+        if (!hasFolders(in)) {
             return List.of(in.integer("group", 0, max, 0));
         }
         if (hasOne) {
-            throw in.wrong("group", "cannot stand beside \"groups\". Keep one of them");
+            throw in.wrong("group", "cannot stand beside \"groups\", or a folder of keys. List the group in \"groups\"");
         }
-        return in.distinctIntegers("groups", 0, max);
+        return in.has("groups")
+                ? in.distinctIntegers("groups", 0, max)
+                : IntStream.range(0, RosterFile.readDraft(in.path("roster")).roster().groups().size()).boxed().toList();
+    }
+
+    /** A folder of keys with no list stands for all the founding groups. */
+    static boolean hasFolders(JsonSection in) {
+        return in.has("groups") || (in.has("keys") && Files.isDirectory(in.path("keys")));
     }
 
     static GroupFiles of(JsonSection in, int group) {
         Path keys = in.path("keys");
         Path data = in.path("data");
         Path next = in.has("nextKeys") ? in.path("nextKeys") : null;
-        if (!in.has("groups")) {
+        if (!hasFolders(in)) {
             return new GroupFiles(keys, next, data, 0);
         }
         if (Files.isRegularFile(keys) || (next != null && Files.isRegularFile(next))) {

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import io.micrometer.core.instrument.Gauge;
+import org.tallystick.node.monitor.ReplicaLoad;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -183,6 +185,8 @@ public final class Node implements AutoCloseable {
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, shared.heapBytesOfAGroup(), platform.newInbox(), meters).start(watch);
+        new ReplicaLoad(meters, platform::nowMicros).start(watch);
+        Gauge.builder("groups.not-running", shared.httpPorts::groupsNotRunning).register(meters);
         new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
         DiskProbe diskProbe = parts.add(new DiskProbe(config.dataFolder()), DiskProbe::close);

@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,12 +95,12 @@ public record NodeConfig(
     public static NodeConfig read(Path file) {
         List<Integer> groups = groupsIn(file);
         if (groups.size() > 1) {
-            throw new ConfigException(file + " lists the groups " + groups + ". Say which one is meant, with --group.");
+            throw new ConfigException(file + " has the groups " + groups + ", and this takes a single one.");
         }
         return read(file, groups.getFirst(), 1);
     }
 
-    /** One group's part. A file that has "groups" need not list it now. */
+    /** One group's part. A file with folders for its groups need not list it now. */
     public static NodeConfig read(Path file, int group) {
         return read(file, group, groupsIn(file).size());
     }
@@ -181,7 +182,7 @@ public record NodeConfig(
         }
         int lastGroup = in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1;
         List<Integer> listedGroups = GroupFiles.listedIn(in, lastGroup);
-        if (group < 0 || group > lastGroup || !(in.has("groups") || listedGroups.contains(group))) {
+        if (group < 0 || group > lastGroup || !(GroupFiles.hasFolders(in) || listedGroups.contains(group))) {
             throw new ConfigException(file + " says nothing of group " + group + ". It lists " + listedGroups + ".");
         }
         Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
@@ -214,7 +215,7 @@ public record NodeConfig(
                 clientListen,
                 httpListen,
                 parseConsole(in),
-                in.has("ownNodes") ? in.addresses("ownNodes") : List.of(),
+                in.has("ownNodes") ? in.addresses("ownNodes") : httpListen != null && listedGroups.size() > 1 ? Collections.nCopies(Collections.max(listedGroups) + 1, httpListen) : List.of(),
                 Math.ceilDiv(in.integer("maxClients", 1, 1_000_000, 50_000), sharers),
                 parseHeap(in),
                 Math.ceilDiv(

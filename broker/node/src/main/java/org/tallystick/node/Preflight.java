@@ -37,10 +37,25 @@ public final class Preflight {
     /** A node's heap is three fifths of its machine's memory. */
     private static final int MACHINE_GIB_OF_A_GROUP = 12;
 
+    /** A replica's thread is full when its node uses about so many: see journal/several-groups-in-a-node.md. */
+    private static final double CORES_OF_A_GROUP = 4;
+
+    /** Beyond these, the threads that the groups share would be full first. */
+    private static final int MOST_GROUPS_UNASKED = 8;
+
     private Preflight() {}
 
+    /** As many groups as such a machine has use for, and as its heap holds against liars. */
+    public static int groupsFor(int cores, long memoryBytes) {
+        int groups = Math.clamp(Math.round(cores / CORES_OF_A_GROUP), 1, MOST_GROUPS_UNASKED);
+        while (groups > 1 && minHeapBytes(groups) > memoryBytes / 5 * 3) {
+            groups--;
+        }
+        return groups;
+    }
+
     /** The least heap with which a node hosts so many groups. */
-    public static long minHeapBytes(int groups) {
+    static long minHeapBytes(int groups) {
         return MIN_HEAP_BYTES + (groups - 1) * FURTHER_GROUP_HEAP_BYTES;
     }
 

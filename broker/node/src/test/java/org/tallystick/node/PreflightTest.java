@@ -71,4 +71,14 @@ class PreflightTest {
         Files.delete(config.dataFolder().resolve(FolderStamp.FILE));
         assertThatThrownBy(() -> Preflight.check(config)).hasMessageContaining("stamp is missing");
     }
+
+    @Test
+    void aMachineGetsAGroupForEveryFourCoresThatItsMemoryAllows() {
+        assertThat(Preflight.groupsFor(1, 2L << 30)).isEqualTo(1);
+        assertThat(Preflight.groupsFor(4, 64L << 30)).isEqualTo(1);
+        assertThat(Preflight.groupsFor(6, 24L << 30)).isEqualTo(2);
+        assertThat(Preflight.groupsFor(8, 16L << 30)).isEqualTo(1);
+        assertThat(Preflight.groupsFor(16, 32L << 30)).isEqualTo(3);
+        assertThat(Preflight.groupsFor(128, 1L << 40)).isEqualTo(8);
+    }
 }

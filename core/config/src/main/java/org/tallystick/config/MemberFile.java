@@ -16,7 +16,7 @@ import org.tallystick.ledger.roster.Roster;
 /**
  * All that a member tells the others in order to found an exchange with them. It holds no secret.
  *
- * @param nodes one for each group, in order
+ * @param nodes one for each group that it can host, in order
  */
 public record MemberFile(Member member, List<NodeEntry> nodes) {
     /** For founders who state none. */
@@ -41,20 +41,17 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
         JsonFile.write(file, json);
     }
 
+    /** How many groups every member has keys for. The smallest machine decides. */
+    public static int groupsOfAll(List<MemberFile> files) {
+        return files.stream().mapToInt(file -> file.nodes.size()).min().orElse(0);
+    }
+
     /** Anyone may do this, and need not be trusted: the result counts for nothing until each member has signed it. */
     public static Roster assemble(String name, int diskGib, List<MemberFile> files) {
         if (files.size() < Group.MIN_SIZE || files.size() > Group.MAX_SIZE) {
             throw new ConfigException("An exchange needs 4 to 31 members, and " + files.size() + " were given.");
         }
-        MemberFile first = files.get(0);
-        for (MemberFile file : files) {
-            if (file.nodes.size() != first.nodes.size()) {
-                throw new ConfigException("Every member needs one node for each group, but " + first.member.name()
-                        + " lists " + first.nodes.size() + " and " + file.member.name() + " lists " + file.nodes.size()
-                        + ". Agree on the number of groups, and make those member files again.");
-            }
-        }
-        List<Group> groups = IntStream.range(0, first.nodes.size())
+        List<Group> groups = IntStream.range(0, groupsOfAll(files))
                 .mapToObj(group -> new Group(
                         files.stream().map(file -> file.nodes.get(group)).toList()))
                 .toList();
@@ -65,7 +62,7 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
     /**
      * This member's number in the roster.
      *
-     * @throws ConfigException unless the roster says of this member exactly what this file does
+     * @throws ConfigException unless the roster says of this member exactly what this file does, in each of its groups
      */
     public int placeIn(Roster roster) {
         int place = roster.memberNames().indexOf(member.name());
@@ -76,10 +73,10 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
             throw misstated("it has another authority key");
         }
         List<NodeEntry> all = nodesOf(place, roster);
-        if (all.size() != nodes.size()) {
+        if (all.size() > nodes.size()) {
             throw misstated("it has " + all.size() + " nodes, not " + nodes.size());
         }
-        for (int group = 0; group < nodes.size(); group++) {
+        for (int group = 0; group < all.size(); group++) {
             NodeEntry listed = all.get(group);
             if (!listed.equals(nodes.get(group))) {
                 throw misstated("its node in group " + group + " has other "

@@ -28,7 +28,7 @@ public final class Passphrase {
         return obtain(keyFile, "TALLY_NEW_PASSPHRASE_FILE", true);
     }
 
-    private static char[] obtain(Path keyFile, String variable, boolean isNew) {
+    private static synchronized char[] obtain(Path keyFile, String variable, boolean isNew) {
         String named = System.getenv(variable);
         char[] passphrase =
                 named == null || named.isEmpty() ? typed(keyFile, variable, isNew) : readFrom(Path.of(named));

@@ -1,5 +1,9 @@
 package org.tallystick.config;
 
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import org.tallystick.ledger.crypto.AgreementKey;
@@ -18,8 +22,45 @@ public final class PublicFiles {
 
     private PublicFiles() {}
 
-    public static NodeEntry readNode(Path file) {
-        return JsonFile.read(file, "node's public file", PublicFiles::parseNode);
+    /** @throws ConfigException if the file has keys for other groups only */
+    public static NodeEntry readNode(Path file, int group) {
+        SortedMap<Integer, NodeEntry> byGroup = readGroups(file, group);
+        NodeEntry node = byGroup.get(group);
+        if (node == null) {
+            throw new ConfigException(file + " has keys for the groups " + byGroup.keySet() + ", and none for group " + group + ".");
+        }
+        return node;
+    }
+
+    /**
+     * By group, what a node's public file holds. One that was made for a single node names no group.
+     *
+     * @param unnamed the group to take such a one for
+     */
+    public static SortedMap<Integer, NodeEntry> readGroups(Path file, int unnamed) {
+        return JsonFile.read(file, "node's public file", in -> {
+            var byGroup = new TreeMap<Integer, NodeEntry>();
+            if (!in.has("groups")) {
+                byGroup.put(unnamed, parseNode(in));
+                return byGroup;
+            }
+            List<NodeEntry> listed = in.sections("groups", each -> {
+                NodeEntry node = parseNode(each);
+                byGroup.put(each.integer("group", 0, Integer.MAX_VALUE), node);
+                return node;
+            });
+            if (byGroup.isEmpty() || byGroup.size() < listed.size()) {
+                throw in.wrong("groups", "must list some groups, and each once");
+            }
+            return byGroup;
+        });
+    }
+
+    public static void writeGroups(Path file, SortedMap<Integer, NodeEntry> byGroup) {
+        ObjectNode json = JsonFile.newObject();
+        ArrayNode list = json.putArray("groups");
+        byGroup.forEach((group, node) -> list.addObject().put("group", group).setAll(toJson(node)));
+        JsonFile.write(file, json);
     }
 
     public static void writeNode(Path file, NodeEntry node) {

@@ -106,7 +106,8 @@ class FoundingFilesTest {
         assertFirstWillNotSign(withFirstMember(usurped, first, second), "another authority key");
         assertFirstWillNotSign(withFirstMember(own, first, newNode()), "group 1 has other keys");
         assertFirstWillNotSign(withFirstMember(own, first, moved), "group 1 has other addresses");
-        assertThatThrownBy(() -> withFirstMember(own, first)).hasMessageContaining("one node for each group");
+        assertFirstWillNotSign(withFirstMember(own, second), "group 0 has other keys");
+        assertThat(withFirstMember(own, first).groups()).hasSize(1);
     }
 
     @Test

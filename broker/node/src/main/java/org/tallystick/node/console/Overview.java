@@ -1,5 +1,6 @@
 package org.tallystick.node.console;
 
+import org.tallystick.node.monitor.ReplicaLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ record Overview(
         @Nullable String halt,
         boolean isCutOff,
         @Nullable String noneToSpare,
+        @Nullable String nearlyFull,
         long governanceHeight,
         int cases,
         List<Peer> members,
@@ -82,6 +84,9 @@ record Overview(
                 healthSampler.whyHalted().orElse(null),
                 status.standing() == Standing.CUT_OFF,
                 healthSampler.whyNoneToSpare(status).orElse(null),
+                ReplicaLoad.warningAt(counters.getOrDefault(ReplicaLoad.PERCENT, 0L))
+                        .map(text -> text + " " + ReplicaLoad.ADVICE)
+                        .orElse(null),
                 status.governanceHeight(),
                 cases,
                 members,

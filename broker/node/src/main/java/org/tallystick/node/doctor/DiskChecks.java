@@ -27,7 +27,7 @@ final class DiskChecks {
 
     private DiskChecks() {}
 
-    static List<Finding> run(Path data) {
+    static List<Finding> run(Path data, int groups) {
         Path folder = data.toAbsolutePath();
         while (!Files.exists(folder) && folder.getParent() != null) {
             folder = folder.getParent();
@@ -35,7 +35,7 @@ final class DiskChecks {
         try {
             FileStore disk = Files.getFileStore(folder);
             return List.of(
-                    space(disk.getUsableSpace(), disk.getTotalSpace(), StoreOptions.DEFAULT.reserveBytes()),
+                    space(disk.getUsableSpace(), disk.getTotalSpace(), StoreOptions.DEFAULT.asOneOf(groups).reserveBytes()),
                     syncs(disk.type(), medianSyncMicros(folder)));
         } catch (IOException e) {
             return List.of(

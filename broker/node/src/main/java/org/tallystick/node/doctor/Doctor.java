@@ -1,5 +1,9 @@
 package org.tallystick.node.doctor;
 
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -17,24 +21,57 @@ import org.tallystick.node.NodeConfig;
 import org.tallystick.node.Preflight;
 import org.tallystick.node.clients.OpenFiles;
 
-/** Runs every check on one node's machine. It changes nothing, and is safe while the node runs. */
+/** Runs every check on one node's machine, for all its groups. It changes nothing, and is safe while the node runs. */
 public final class Doctor {
+    /** What is found of these holds for every group. */
+    private static final Set<String> OF_THE_MACHINE = Set.of("disk", "open files");
+
     private Doctor() {}
 
     /** @param profile any app's, with which to ask the other nodes who they are and what time it is */
     public static List<Finding> examine(Path configFile, @Nullable ClientProfile profile) {
+        List<Integer> groups;
+        try {
+            groups = NodeConfig.groupsIn(configFile);
+        } catch (ConfigException e) {
+            return List.of(badFiles(e));
+        }
+        List<CompletableFuture<List<Finding>>> byGroup = groups.stream()
+                .map(group -> CompletableFuture.supplyAsync(
+                        () -> examine(configFile, group, groups, profile), Thread::startVirtualThread))
+                .toList();
+        var groupsByFinding = new LinkedHashMap<Finding, Set<Integer>>();
+        for (int i = 0; i < groups.size(); i++) {
+            for (Finding finding : byGroup.get(i).join()) {
+                groupsByFinding.computeIfAbsent(finding, _ -> new TreeSet<>()).add(groups.get(i));
+            }
+        }
+        return groupsByFinding.entrySet().stream()
+                .map(found -> found.getValue().size() == groups.size() || OF_THE_MACHINE.contains(found.getKey().subject())
+                        ? found.getKey()
+                        : found.getKey().inGroups(found.getValue()))
+                .toList();
+    }
+
+    private static Finding badFiles(ConfigException problem) {
+        return Finding.problem(
+                "files",
+                String.valueOf(problem.getMessage()),
+                "The node will not start. Mend that and run this again: the other checks need these files.");
+    }
+
+    private static List<Finding> examine(Path configFile, int group, List<Integer> groups, @Nullable ClientProfile profile) {
         NodeConfig config;
         try {
-            config = NodeConfig.read(configFile);
+            config = NodeConfig.read(configFile, group);
         } catch (ConfigException e) {
-            return List.of(Finding.problem(
-                    "files",
-                    String.valueOf(e.getMessage()),
-                    "The node will not start. Mend that and run this again: the other checks need these files."));
+            return List.of(badFiles(e));
         }
         Optional<RunningNode> running = RunningNode.find(config);
         var findings = new ArrayList<>(keys(config, configFile));
         running.map(RunningNode::finding).ifPresent(findings::add);
+        running.flatMap(RunningNode::load).ifPresent(findings::add);
+        boolean isFirst = group == groups.getFirst();
         try {
             if (running.isEmpty()) {
                 Preflight.requireFolders(config);
@@ -48,18 +85,22 @@ public final class Doctor {
         MemberChecks.Outcome members = MemberChecks.run(config, profile);
         findings.addAll(PortChecks.ofOwn(config, running.isPresent(), members.ownNodeAnswers()));
         findings.addAll(PortChecks.ofPeers(config.seat()));
-        findings.add(ClockChecks.ofKernel());
+        if (isFirst) {
+            findings.add(ClockChecks.ofKernel());
+        }
         findings.addAll(members.findings());
         SecretCheck.run(config, members.needsSecret()).ifPresent(findings::add);
-        findings.addAll(DiskChecks.run(config.dataFolder()));
+        if (isFirst) {
+            findings.addAll(DiskChecks.run(config.dataFolder(), groups.size()));
+        }
         if (config.cold() != null) {
             findings.add(coldHistory(config.cold(), config.seat(), running.flatMap(RunningNode::doubtAboutItsStore)));
         }
         findings.add(openFiles(
                 running.isPresent() ? "The node" : "A node started from this shell",
                 running.map(RunningNode::openFileLimit).orElseGet(OpenFiles::limit),
-                config.maxClients(),
-                config.seat().size()));
+                groups.size() * config.maxClients(),
+                groups.size() * OpenFiles.besidesClients(config.seat().size())));
         return findings;
     }
 
@@ -97,8 +138,7 @@ public final class Doctor {
         }
     }
 
-    static Finding openFiles(String whose, long limit, int maxClients, int members) {
-        long reserved = OpenFiles.besidesClients(members);
+    static Finding openFiles(String whose, long limit, int maxClients, long reserved) {
         String text = whose + " may open " + limit + " files";
         String advice = "Raise the limit to " + (reserved + maxClients)
                 + " (LimitNOFILE in its service, or `ulimit -n`), and restart it.";

@@ -1,5 +1,6 @@
 package org.tallystick.node.doctor;
 
+import org.tallystick.node.monitor.ReplicaLoad;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import org.tallystick.node.monitor.Monitoring;
 
 /** What the configured node says at {@code /ready}. */
 record RunningNode(
-        boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit, String cold) {
+        boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit, String cold, long replicaPercent) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -39,7 +40,8 @@ record RunningNode(
                     answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
                     answer.path("openFileLimit").asLong(),
-                    answer.path("cold").asText());
+                    answer.path("cold").asText(),
+ answer.path("replicaPercent").asLong());
             return isThisNode ? Optional.of(node) : Optional.empty();
         } catch (IOException | IllegalArgumentException noAnswer) {
             return Optional.empty();
@@ -61,6 +63,10 @@ record RunningNode(
                 ? Finding.ok("node", "It is running, and ready.")
                 : Finding.warning(
                         "node", "It is running, but not ready. " + problem, "See its log, and `tally status`.");
+    }
+
+    Optional<Finding> load() {
+        return ReplicaLoad.warningAt(replicaPercent).map(text -> Finding.warning("load", text, ReplicaLoad.ADVICE));
     }
 
     /** For a store that works with the files as they are now. The node may have been started with others. */

@@ -1,5 +1,6 @@
 package org.tallystick.node.local;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -21,11 +22,16 @@ public final class FreePorts {
     private FreePorts() {}
 
     /** The system gives ephemeral ports to outgoing connections at any moment, so these come from below that range. */
-    public static synchronized Address next() {
+    public static Address next() {
+        return firstOf(1);
+    }
+
+    /** The first of so many in a row. */
+    public static synchronized Address firstOf(int count) {
         int end = firstEphemeral();
         for (int attempt = 0; attempt < 10_000; attempt++) {
-            int port = RANDOM.nextInt(LOWEST, end);
-            if (isFree(port) && claim(port)) {
+            int port = RANDOM.nextInt(LOWEST, end - count + 1);
+            if (IntStream.range(port, port + count).allMatch(each -> isFree(each) && claim(each))) {
                 return new Address("127.0.0.1", port);
             }
         }

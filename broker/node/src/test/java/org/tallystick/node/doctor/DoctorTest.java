@@ -1,5 +1,6 @@
 package org.tallystick.node.doctor;
 
+import org.tallystick.node.clients.OpenFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.node.doctor.Finding.Verdict.OK;
 import static org.tallystick.node.doctor.Finding.Verdict.PROBLEM;
@@ -39,18 +40,18 @@ class DoctorTest {
 
     @Test
     void theLimitOnOpenFilesMustCoverTheClients() {
-        assertThat(Doctor.openFiles("It", 1024, 50_000, 7).verdict()).isEqualTo(PROBLEM);
-        assertThat(Doctor.openFiles("It", 50_000, 50_000, 7).verdict()).isEqualTo(WARNING);
-        assertThat(Doctor.openFiles("It", 131_072, 50_000, 7).verdict()).isEqualTo(OK);
+        assertThat(Doctor.openFiles("It", 1024, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(PROBLEM);
+        assertThat(Doctor.openFiles("It", 50_000, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(WARNING);
+        assertThat(Doctor.openFiles("It", 131_072, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(OK);
     }
 
     @Test
     void aNodeThatSaysThatItIsStuckIsAProblem() {
-        assertThat(new RunningNode(false, false, false, "A write has waited.", 0, "ok")
+        assertThat(new RunningNode(false, false, false, "A write has waited.", 0, "ok", 0)
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
-        assertThat(new RunningNode(false, true, false, "It is catching up.", 0, "ok")
+        assertThat(new RunningNode(false, true, false, "It is catching up.", 0, "ok", 0)
                         .finding()
                         .verdict())
                 .isEqualTo(WARNING);
@@ -58,7 +59,7 @@ class DoctorTest {
 
     @Test
     void soIsOneWithoutAQuorum() {
-        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", 0, "ok")
+        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", 0, "ok", 0)
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
@@ -67,13 +68,13 @@ class DoctorTest {
     /** OUT-16. */
     @Test
     void aStoreThatWorksFromHereIsNotWellUnlessItWorksForTheRunningNode() {
-        assertThat(new RunningNode(true, true, false, "", 0, "ok").doubtAboutItsStore())
+        assertThat(new RunningNode(true, true, false, "", 0, "ok", 0).doubtAboutItsStore())
                 .isEmpty();
-        assertThat(new RunningNode(true, true, false, "", 0, "failing")
+        assertThat(new RunningNode(true, true, false, "", 0, "failing", 0)
                         .doubtAboutItsStore()
                         .map(Finding::verdict))
                 .contains(PROBLEM);
-        assertThat(new RunningNode(true, true, false, "", 0, "off")
+        assertThat(new RunningNode(true, true, false, "", 0, "off", 0)
                         .doubtAboutItsStore()
                         .map(Finding::verdict))
                 .contains(WARNING);
@@ -85,5 +86,12 @@ class DoctorTest {
             byMember.put("member-" + byMember.size(), ahead);
         }
         return ClockChecks.compare(byMember, 2, 30_000);
+    }
+
+    @Test
+    void aReplicaThatIsNearlyFullGetsAWarning() {
+        assertThat(new RunningNode(true, true, false, "", 0, "ok", 59).load()).isEmpty();
+        assertThat(new RunningNode(true, true, false, "", 0, "ok", 60).load().orElseThrow().advice())
+                .contains("topic grow");
     }
 }

@@ -5,13 +5,13 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The blocks of commands in docs/guides/deploy.md that say where they run. */
+/** The blocks of commands in a guide that say where they run. */
 final class DeployGuide {
     private static final Pattern BLOCK =
-            Pattern.compile("```sh\n# On (each|one) (\\w+)(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
+            Pattern.compile("```sh\n# On (each|one|enough) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
     private static final Pattern SEND = Pattern.compile("^# Send (\\S+) to (each|one|your) (\\w+)$", Pattern.MULTILINE);
 
-    /** @param whose "each" member's machine, that of the "one" who volunteers, or "your" own */
+    /** @param whose "each" member's machine, that of the "one" who volunteers, those of "enough" others for a quorum, or "your" own */
     record Place(String whose, String machine) {}
 
     record Parcel(String file, Place to) {}
@@ -27,8 +27,8 @@ final class DeployGuide {
 
     private DeployGuide() {}
 
-    static List<Block> blocks() throws IOException {
-        return BLOCK.matcher(Files.readString(TallyProcess.ROOT.resolve("docs/guides/deploy.md")))
+    static List<Block> blocks(String page) throws IOException {
+        return BLOCK.matcher(Files.readString(TallyProcess.ROOT.resolve("docs/guides/" + page)))
                 .results()
                 .map(block ->
                         new Block(new Place(block.group(1), block.group(2)), block.group(3) != null, block.group(4)))

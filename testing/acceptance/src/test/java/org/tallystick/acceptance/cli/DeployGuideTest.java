@@ -1,5 +1,11 @@
 package org.tallystick.acceptance.cli;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
+import org.tallystick.node.Preflight;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -24,11 +30,15 @@ import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.node.local.FreePorts;
 
 /** Four organizations follow docs/guides/deploy.md word for word, from the release archive. Each machine is a folder. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DeployGuideTest {
     private static final List<String> MEMBERS = List.of("customs", "bank", "port", "line");
     private static final String VOLUNTEER = "customs";
     private static final String FINGERPRINT = "Fingerprint: ";
+
+    /** The nodes are told that they have 8 cores, which call for two groups if this machine's memory allows. */
+    private static final int GROUPS = Preflight.groupsFor(8, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
     private final Map<String, Map<String, String>> variables = new HashMap<>();
     private final List<TallyProcess> nodes = new ArrayList<>();
@@ -46,16 +56,20 @@ class DeployGuideTest {
             var own = new HashMap<String, String>();
             own.put("PATH", root.resolve("tallystick/bin") + ":/usr/bin:/bin");
             own.put("TALLY_JAVA_HOME", System.getProperty("java.home"));
-            own.put("TALLY_JAVA_OPTS", "-Xms256m -Xmn128m -Xmx512m -XX:TieredStopAtLevel=1");
+            own.put("TALLY_JAVA_OPTS", "-Xms256m -Xmn128m -Xmx512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=8");
             own.put("MEMBER", member);
             own.put("HOST", "127.0.0.1");
-            own.put("PEER_PORT", Integer.toString(FreePorts.next().port()));
-            own.put("CLIENT_PORT", Integer.toString(FreePorts.next().port()));
+            takeNewPorts(own);
             variables.put(member, own);
         }
-        for (DeployGuide.Block block : DeployGuide.blocks()) {
+        for (DeployGuide.Block block : DeployGuide.blocks("deploy.md")) {
             follow(block);
         }
+    }
+
+    private static void takeNewPorts(Map<String, String> own) {
+        own.put("PEER_PORT", Integer.toString(FreePorts.firstOf(2).port()));
+        own.put("CLIENT_PORT", Integer.toString(FreePorts.firstOf(2).port()));
     }
 
     @AfterAll
@@ -97,6 +111,9 @@ class DeployGuideTest {
         if (block.keepsRunning()) {
             nodes.addAll(running);
             running.forEach(node -> node.awaitOutput("This node is current"));
+            if (GROUPS > 1 && block.place().machine().equals("node")) {
+                running.forEach(node -> node.awaitOutput("[group 1] This node is current"));
+            }
             return;
         }
         for (int i = 0; i < members.size(); i++) {
@@ -126,6 +143,7 @@ class DeployGuideTest {
     private static List<String> membersAt(DeployGuide.Place place, String self) {
         return switch (place.whose()) {
             case "each" -> MEMBERS;
+            case "enough" -> MEMBERS.subList(1, 3);
             case "your" -> List.of(self);
             default -> List.of(VOLUNTEER);
         };
@@ -154,11 +172,41 @@ class DeployGuideTest {
         assertThat(lastOutput).contains("Release container 4711", "customs/trade-finance");
     }
 
+    /** It comes last, since it changes the roster. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aGroupMovesToAnotherMachineWhileAnAppPublishesInBoth() throws IOException {
+        assumeTrue(GROUPS == 2, "this machine has too little memory for two groups");
+        assertThat(run("bank", "office", "tally roster inspect roster.json").succeeded().out())
+                .contains("It has 2 groups.", "Each group has a disk of 1024 GiB");
+        assertThat(run("bank", "node", "tally doctor").out()).contains("Group 1: \"peerListen\"");
+        String app = "export TALLY_PROFILE=trade-finance.profile; ";
+        run(VOLUNTEER, "app", app + "tally topic create load --partitions 8 --spread 2").succeeded();
+        TallyProcess publisher = start(VOLUNTEER, "app", app + """
+                for ((n = 1; ; n++)); do echo $n; [ ! -e moved ] || { echo $n > last; break; }; sleep 0.01; done |
+                    tally publish load""");
+        try (publisher) {
+            takeNewPorts(variablesOf(VOLUNTEER));
+            for (DeployGuide.Block block : DeployGuide.blocks("moving-a-group.md")) {
+                follow(block);
+            }
+            Files.createFile(machine(VOLUNTEER, "app").resolve("moved"));
+            publisher.finish().succeeded();
+        }
+
+        run(VOLUNTEER, "app", app + "tally subscribe load --from-beginning --max $(cat last) | sort -n | cmp - <(seq $(cat last))")
+                .succeeded();
+        nodes.getFirst().awaitOutput("Group 1 has stopped");
+        assertThat(run(VOLUNTEER, "app", app + "tally status --member customs").succeeded().out())
+                .contains(":" + (Integer.parseInt(variablesOf(VOLUNTEER).getOrDefault("CLIENT_PORT", "")) + 1))
+                .doesNotContain("no answer");
+    }
+
     @Test
     void secretsStayWhereTheyWereMadeAndOnlyTheirOwnerCanReadThem() throws IOException {
         var secrets = new ArrayList<String>();
         for (String kind : List.of("office", "node", "app")) {
-            try (Stream<Path> files = Files.list(machine(VOLUNTEER, kind))) {
+            try (Stream<Path> files = Files.walk(machine(VOLUNTEER, kind), kind.equals("node") ? 2 : 1)) {
                 for (Path file : files.filter(Files::isRegularFile).toList()) {
                     if (Files.readString(file).contains("Secret\"")) {
                         secrets.add(kind + "/" + file.getFileName());
@@ -168,9 +216,10 @@ class DeployGuideTest {
                 }
             }
         }
+        assertThat(secrets.remove("node/group-1.key")).isEqualTo(GROUPS > 1);
         assertThat(secrets)
                 .containsExactlyInAnyOrder(
-                        "office/authority.key", "node/node.key", "app/app.key", "app/trade-finance.profile");
+                        "office/authority.key", "node/group-0.key", "app/app.key", "app/trade-finance.profile");
         run(VOLUNTEER, "office", "tally keys authority").failedSaying("authority.key already exists");
     }
 
