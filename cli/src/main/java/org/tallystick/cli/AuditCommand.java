@@ -86,7 +86,13 @@ final class AuditCommand implements Callable<Integer> {
         Optional<String> owner;
         try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
             owner = FolderAudit.run(
-                    folder, nodeFile == null ? null : NodeConfig.readAll(List.of(nodeFile)).getFirst().cold(), roster, scratch, report);
+                    folder,
+                    nodeFile == null
+                            ? null
+                            : NodeConfig.readAll(List.of(nodeFile)).getFirst().cold(),
+                    roster,
+                    scratch,
+                    report);
         } finally {
             Folders.delete(scratch);
         }

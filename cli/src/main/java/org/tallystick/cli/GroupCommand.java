@@ -42,7 +42,8 @@ final class GroupCommand {
                             description = "One for each member, in the roster's order.")
                     List<Path> nodes,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
-        var group = new Group(nodes.stream().map(file -> PublicFiles.readNode(file, number)).toList());
+        var group = new Group(
+                nodes.stream().map(file -> PublicFiles.readNode(file, number)).toList());
         CharterFile.write(NewFiles.require(out), new Charter(number, group, List.of()));
         System.out.println("Wrote " + out + ". Send it to every member to sign.");
     }

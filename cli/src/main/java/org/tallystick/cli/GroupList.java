@@ -18,9 +18,11 @@ final class GroupList {
         for (String part : text.split(",", -1)) {
             Matcher range = RANGE.matcher(part.strip());
             if (!range.matches() || lastOf(range) < Integer.parseInt(range.group(1))) {
-                throw new CommandException("Nothing was done. " + option + " takes the groups' numbers, such as 2 or 0-3,7.");
+                throw new CommandException(
+                        "Nothing was done. " + option + " takes the groups' numbers, such as 2 or 0-3,7.");
             }
-            IntStream.rangeClosed(Integer.parseInt(range.group(1)), lastOf(range)).forEach(groups::add);
+            IntStream.rangeClosed(Integer.parseInt(range.group(1)), lastOf(range))
+                    .forEach(groups::add);
         }
         return List.copyOf(groups);
     }

@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.node.monitor.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** How busy each group is, for placing new partitions. Each figure is the median of what its nodes say, so it lies between two honest ones. */
 final class GroupLoads {

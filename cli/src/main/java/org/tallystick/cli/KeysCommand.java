@@ -1,19 +1,17 @@
 package org.tallystick.cli;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
-import org.jspecify.annotations.Nullable;
-import org.tallystick.node.Preflight;
-import org.tallystick.node.GroupFiles;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.MemberSecret;
@@ -28,6 +26,8 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.FirstStart;
+import org.tallystick.node.GroupFiles;
+import org.tallystick.node.Preflight;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -82,10 +82,12 @@ final class KeysCommand {
             @Option(
                             names = "--out",
                             paramLabel = "FILE",
-                            description = "The secret key file to write. Default: node.key, or with --groups the folder keys.")
+                            description =
+                                    "The secret key file to write. Default: node.key, or with --groups the folder keys.")
                     @Nullable
                     Path given,
-            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) throws IOException {
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts)
+            throws IOException {
         Address peers = Address.parse(peerAddress);
         Address clients = Address.parse(clientAddress);
         if (peers.equals(clients)) {
@@ -108,14 +110,16 @@ final class KeysCommand {
             return GroupList.parse("--groups", option);
         }
         int cores = Runtime.getRuntime().availableProcessors();
-        long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         int count = Preflight.groupsFor(cores, memoryBytes);
         System.out.println("This machine has " + SafeText.count(cores, "core") + " and " + (memoryBytes >> 30)
                 + " GiB, which call for " + SafeText.count(count, "group") + ".");
         return IntStream.range(0, count).boxed().toList();
     }
 
-    private void writeGroups(Path folder, List<Integer> groups, Address peers, Address clients, boolean encrypts) throws IOException {
+    private void writeGroups(Path folder, List<Integer> groups, Address peers, Address clients, boolean encrypts)
+            throws IOException {
         Path publicFile = NewFiles.require(publicFileOf(NewFiles.require(folder)));
         var secrets = new TreeMap<Integer, PrivateKeys>();
         var nodes = new TreeMap<Integer, NodeEntry>();
@@ -127,14 +131,16 @@ final class KeysCommand {
                     new Address(peers.host(), peers.port() + group),
                     new Address(clients.host(), clients.port() + group));
             if (!addresses.add(node.peerAddress()) || !addresses.add(node.clientAddress())) {
-                throw new CommandException("Nothing was written. Each group adds its number to both ports, so they must be "
-                        + (groups.getLast() - groups.getFirst() + 1) + " or more apart.");
+                throw new CommandException(
+                        "Nothing was written. Each group adds its number to both ports, so they must be "
+                                + (groups.getLast() - groups.getFirst() + 1) + " or more apart.");
             }
             secrets.put(group, keys);
             nodes.put(group, node);
         }
         var passphrase = encrypts ? Passphrase.toProtect(folder) : null;
-        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         secrets.forEach((group, keys) -> {
             KeyFile.write(GroupFiles.keyFile(folder, group), keys, passphrase);
             FirstStart.permitInPlace(GroupFiles.keyFile(folder, group));
@@ -143,8 +149,10 @@ final class KeysCommand {
         if (groups.size() > 1) {
             NodeEntry first = nodes.firstEntry().getValue();
             NodeEntry last = nodes.lastEntry().getValue();
-            System.out.println("The groups listen for peers on the ports " + first.peerAddress().port() + " to "
-                    + last.peerAddress().port() + ", and for clients on " + first.clientAddress().port() + " to "
+            System.out.println("The groups listen for peers on the ports "
+                    + first.peerAddress().port() + " to "
+                    + last.peerAddress().port() + ", and for clients on "
+                    + first.clientAddress().port() + " to "
                     + last.clientAddress().port() + ".");
         }
     }

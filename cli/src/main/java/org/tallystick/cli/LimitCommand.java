@@ -55,7 +55,8 @@ final class LimitCommand {
 
     /** One line about what follows from the roster's disk. */
     static String atFounding(Roster roster) {
-        return (roster.groups().size() == 1 ? "Each node has a disk of " : "Each group has a disk of ") + roster.diskGib()
+        return (roster.groups().size() == 1 ? "Each node has a disk of " : "Each group has a disk of ")
+                + roster.diskGib()
                 + " GiB or more. Until a quorum changes it, each member gets "
                 + Stream.of(Limit.RETAINED_BYTES, Limit.PARTITIONS, Limit.MEMBER_RATE)
                         .map(limit -> limit.label() + " " + limit.describe(FoundingLimits.of(limit, roster)))

@@ -16,7 +16,11 @@ final class NodeFiles {
     static SortedMap<Integer, NodeEntry> byGroup(List<Path> files, @Nullable List<Integer> groups) {
         if (groups != null
                 && (groups.size() != files.size()
-                        || groups.stream().filter(group -> group >= 0).distinct().count() != files.size())) {
+                        || groups.stream()
+                                        .filter(group -> group >= 0)
+                                        .distinct()
+                                        .count()
+                                != files.size())) {
             throw new CommandException(
                     "Nothing was proposed: --group must name a different group for each file, such as 0,2.");
         }
@@ -27,12 +31,14 @@ final class NodeFiles {
                 byGroup.put(groups.get(i), PublicFiles.readNode(file, groups.get(i)));
                 continue;
             }
-            PublicFiles.readGroups(file, byGroup.isEmpty() ? 0 : byGroup.lastKey() + 1).forEach((group, node) -> {
-                if (byGroup.put(group, node) != null) {
-                    throw new CommandException("Nothing was done, because " + file + " and an earlier file both have"
-                            + " keys for group " + group + ". Give each machine groups of its own, with `tally keys node --groups`.");
-                }
-            });
+            PublicFiles.readGroups(file, byGroup.isEmpty() ? 0 : byGroup.lastKey() + 1)
+                    .forEach((group, node) -> {
+                        if (byGroup.put(group, node) != null) {
+                            throw new CommandException("Nothing was done, because " + file
+                                    + " and an earlier file both have" + " keys for group " + group
+                                    + ". Give each machine groups of its own, with `tally keys node --groups`.");
+                        }
+                    });
         }
         return byGroup;
     }
@@ -42,7 +48,8 @@ final class NodeFiles {
         SortedMap<Integer, NodeEntry> byGroup = byGroup(files, null);
         if (byGroup.lastKey() != byGroup.size() - 1) {
             throw new CommandException("Nothing was written, because the files have keys for the groups "
-                    + StatusTables.rangesOf(List.copyOf(byGroup.keySet())) + ". They must count from 0, with none left out.");
+                    + StatusTables.rangesOf(List.copyOf(byGroup.keySet()))
+                    + ". They must count from 0, with none left out.");
         }
         return List.copyOf(byGroup.values());
     }

@@ -7,7 +7,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
 import org.tallystick.config.MemberFile;
-import org.tallystick.config.PublicFiles;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;

@@ -1,11 +1,11 @@
 package org.tallystick.cli;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
@@ -47,7 +47,8 @@ final class RecoverCommand {
                     int number,
             @Mixin RecoveryGroups groups)
             throws IOException {
-        RecoveryGroups.inEach(groups.toReport(config, folder), (group, own) -> report(nodeOf(config, group, own), number));
+        RecoveryGroups.inEach(
+                groups.toReport(config, folder), (group, own) -> report(nodeOf(config, group, own), number));
     }
 
     private static void report(NodeRecovery node, int number) throws IOException {
@@ -134,12 +135,12 @@ final class RecoverCommand {
             Roster roster = GovernanceSource.valueOf(
                     client.governance().read(Catalog::roster).join());
             RecoveryGroups.inEachFolder(folder, (_, own) -> {
-            RecoveryPlan plan = client.governance()
-                    .record(new RecoveryFolder(own, roster).approvedRecovery())
-                    .join()
-                    .plan();
-            System.out.println(
-                    "Recovery " + plan.number() + " of group " + plan.group() + " is in the governance log.");
+                RecoveryPlan plan = client.governance()
+                        .record(new RecoveryFolder(own, roster).approvedRecovery())
+                        .join()
+                        .plan();
+                System.out.println(
+                        "Recovery " + plan.number() + " of group " + plan.group() + " is in the governance log.");
             });
         }
     }

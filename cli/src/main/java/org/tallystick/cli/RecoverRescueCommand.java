@@ -1,8 +1,8 @@
 package org.tallystick.cli;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,10 @@ final class RecoverRescueCommand implements Callable<Integer> {
         Map<Integer, Path> byGroup = groups.underWay(config, folder);
         RecoveryGroups.inEach(
                 byGroup,
-                (group, own) -> rescue(NodeConfig.read(config, group), own, byGroup.size() == 1 ? out : Path.of(out + ".group-" + group)));
+                (group, own) -> rescue(
+                        NodeConfig.read(config, group),
+                        own,
+                        byGroup.size() == 1 ? out : Path.of(out + ".group-" + group)));
         return 0;
     }
 

@@ -102,7 +102,8 @@ final class RecoverSignCommand implements Callable<Integer> {
         return folders;
     }
 
-    private void sign(Path own, List<Path> earlierFolders, Roster roster, SigningKey authority, int signer) throws IOException {
+    private void sign(Path own, List<Path> earlierFolders, Roster roster, SigningKey authority, int signer)
+            throws IOException {
         var review = new RecoveryReview(
                 own,
                 group -> withGroup(roster, group),

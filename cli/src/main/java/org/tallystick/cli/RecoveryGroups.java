@@ -1,9 +1,9 @@
 package org.tallystick.cli;
 
-import java.nio.file.LinkOption;
-import java.nio.file.DirectoryStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +70,8 @@ final class RecoveryGroups {
         var byGroup = new TreeMap<Integer, Path>();
         groups.forEach(group -> byGroup.put(group, hasParts ? folder.resolve(PREFIX + group) : folder));
         if (hasParts && byGroup.values().stream().anyMatch(Files::isSymbolicLink)) {
-            throw new CommandException("Nothing was done, because a group's part of " + folder + " is a link. Delete it.");
+            throw new CommandException(
+                    "Nothing was done, because a group's part of " + folder + " is a link. Delete it.");
         }
         return byGroup;
     }
@@ -87,7 +88,9 @@ final class RecoveryGroups {
     }
 
     List<Integer> namedOrAll(Path config) {
-        return chosen == null || chosen.equals("all") ? NodeConfig.groupsIn(config) : GroupList.parse("--groups", chosen);
+        return chosen == null || chosen.equals("all")
+                ? NodeConfig.groupsIn(config)
+                : GroupList.parse("--groups", chosen);
     }
 
     private List<Integer> named(Path config) {

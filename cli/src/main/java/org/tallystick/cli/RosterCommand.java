@@ -1,12 +1,11 @@
 package org.tallystick.cli;
 
-import java.util.stream.Collectors;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.MemberFile;
-import org.tallystick.config.PublicFiles;
 import org.tallystick.config.RosterFile;
 import org.tallystick.config.RosterSignature;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -39,7 +38,8 @@ final class RosterCommand {
                             index = "1..*",
                             arity = "1..*",
                             paramLabel = "NODE.pub",
-                            description = "Its nodes' public files. Those that name no group go in the order of their groups.")
+                            description =
+                                    "Its nodes' public files. Those that name no group go in the order of their groups.")
                     List<Path> nodes,
             @Option(names = "--authority", paramLabel = "FILE", required = true, description = AUTHORITY)
                     Path authorityFile,
@@ -73,12 +73,13 @@ final class RosterCommand {
         System.out.println("Wrote " + out + ". Send it to every member to inspect and sign.");
         int groups = roster.groups().size();
         if (files.stream().anyMatch(file -> file.nodes().size() > groups)) {
-            System.out.println("It has " + SafeText.count(groups, "group") + ", because there are keys for no more from "
-                    + files.stream()
-                            .filter(file -> file.nodes().size() == groups)
-                            .map(file -> file.member().name())
-                            .collect(Collectors.joining(", "))
-                    + ". The others' further keys stay unused.");
+            System.out.println(
+                    "It has " + SafeText.count(groups, "group") + ", because there are keys for no more from "
+                            + files.stream()
+                                    .filter(file -> file.nodes().size() == groups)
+                                    .map(file -> file.member().name())
+                                    .collect(Collectors.joining(", "))
+                            + ". The others' further keys stay unused.");
         }
         System.out.println(LimitCommand.atFounding(roster));
     }
@@ -89,13 +90,15 @@ final class RosterCommand {
         long sharers = files.stream()
                 .flatMap(file -> file.nodes().stream()
                         .limit(groups)
-                        .collect(Collectors.groupingBy(node -> node.peerAddress().host(), Collectors.counting()))
+                        .collect(
+                                Collectors.groupingBy(node -> node.peerAddress().host(), Collectors.counting()))
                         .values()
                         .stream())
                 .reduce(1L, Math::max);
         if (diskGib / sharers < Roster.MIN_DISK_GIB) {
-            throw new CommandException("Nothing was written, because " + sharers + " groups share one machine, and each needs "
-                    + Roster.MIN_DISK_GIB + " GiB of its disk. Have that member make keys for fewer groups.");
+            throw new CommandException(
+                    "Nothing was written, because " + sharers + " groups share one machine, and each needs "
+                            + Roster.MIN_DISK_GIB + " GiB of its disk. Have that member make keys for fewer groups.");
         }
         return (int) (diskGib / sharers);
     }
@@ -109,7 +112,8 @@ final class RosterCommand {
         RosterFile draft = RosterFile.readDraft(file);
         Roster roster = draft.roster();
         System.out.println("Exchange " + roster.name() + ": " + roster.members().size() + " members, of which "
-                + roster.group(0).maxFaulty() + " may fail or lie. It has " + SafeText.count(roster.groups().size(), "group") + ".");
+                + roster.group(0).maxFaulty() + " may fail or lie. It has "
+                + SafeText.count(roster.groups().size(), "group") + ".");
         System.out.println(
                 roster.diskGib() == Roster.NO_DISK_STATED
                         ? "It states no disk, so nothing keeps one member from filling the disks."
@@ -119,11 +123,12 @@ final class RosterCommand {
         }
         if (mine != null) {
             MemberFile own = MemberFile.read(mine);
-            System.out.println("\nThe keys and addresses of "
-                    + roster.memberName(own.placeIn(roster)) + " are exactly those in " + mine + ".");
+            System.out.println("\nThe keys and addresses of " + roster.memberName(own.placeIn(roster))
+                    + " are exactly those in " + mine + ".");
             if (own.nodes().size() > roster.groups().size()) {
-                System.out.println("That file has keys for " + own.nodes().size() + " groups, and the exchange is founded with "
-                        + roster.groups().size() + ". Check that this is what the smallest machine calls for.");
+                System.out.println(
+                        "That file has keys for " + own.nodes().size() + " groups, and the exchange is founded with "
+                                + roster.groups().size() + ". Check that this is what the smallest machine calls for.");
             }
         }
         if (roster.epoch() > 0) {

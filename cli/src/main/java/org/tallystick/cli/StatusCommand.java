@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.node.monitor.ReplicaLoad;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.node.monitor.ReplicaLoad;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,7 +130,8 @@ final class StatusCommand implements Callable<Integer> {
                     group,
                     health.describe()
                             + health.advice().map(advice -> " " + advice).orElse(""));
-            Optional<String> load = ReplicaLoad.warningAt(GroupLoads.replicaPercent(health, roster.group(group).maxFaulty()));
+            Optional<String> load = ReplicaLoad.warningAt(
+                    GroupLoads.replicaPercent(health, roster.group(group).maxFaulty()));
             if (load.isPresent()) {
                 notes.add(group, "NEARLY FULL. " + load.get() + " " + ReplicaLoad.ADVICE);
             }

@@ -1,12 +1,12 @@
 package org.tallystick.node;
 
-import java.util.stream.IntStream;
-import org.tallystick.config.RosterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.JsonSection;
+import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.storage.journal.FolderStamp;
 
@@ -30,11 +30,19 @@ public record GroupFiles(Path keys, @Nullable Path next, Path data, int portOffs
             return List.of(in.integer("group", 0, max, 0));
         }
         if (hasOne) {
-            throw in.wrong("group", "cannot stand beside \"groups\", or a folder of keys. List the group in \"groups\"");
+            throw in.wrong(
+                    "group", "cannot stand beside \"groups\", or a folder of keys. List the group in \"groups\"");
         }
         return in.has("groups")
                 ? in.distinctIntegers("groups", 0, max)
-                : IntStream.range(0, RosterFile.readDraft(in.path("roster")).roster().groups().size()).boxed().toList();
+                : IntStream.range(
+                                0,
+                                RosterFile.readDraft(in.path("roster"))
+                                        .roster()
+                                        .groups()
+                                        .size())
+                        .boxed()
+                        .toList();
     }
 
     /** A folder of keys with no list stands for all the founding groups. */

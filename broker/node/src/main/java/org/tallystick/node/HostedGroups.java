@@ -18,19 +18,23 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
 import org.tallystick.node.logs.LogLines;
 import org.tallystick.node.monitor.NodePorts;
+import org.tallystick.storage.device.StorageException;
 
 /**
  * The groups that one process hosts. It follows the lists in its configuration files: a group that is taken off one hands over and
- * stops, and one that is put back starts. A group that cannot start is tried again when its file changes, and the others go on.
+ * stops, and one that is put back starts. A group that cannot start is tried again when its file changes, or every few seconds if its disk is at fault. The others go on.
  */
 final class HostedGroups {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
+    /** As a service manager would restart a node. A start may mend what the one before has found, such as a damaged index. */
+    private static final Duration RETRY_GAP = Duration.ofSeconds(5);
+
     /** @param places how many groups it listed at the start. Its budgets are divided by that, so it never hosts more */
     private record Listing(int places, List<Integer> groups, long modifiedMillis) {}
 
-    private record Hosted(Path file, long modifiedMillis, GroupRun run, Thread thread) {}
+    private record Hosted(Path file, long modifiedMillis, long startedNanos, GroupRun run, Thread thread) {}
 
     private final Function<NodeConfig, Interceptors> interceptors;
     private final Thread.UncaughtExceptionHandler onFailure;
@@ -137,7 +141,10 @@ final class HostedGroups {
         if (each.run.isAskedToStop() && !each.thread.isAlive()) {
             LOG.info("Group {} has stopped, and its data folder is free.", group);
             hosted.remove(group);
-        } else if (each.run.refusal() != null && listing.modifiedMillis != each.modifiedMillis) {
+        } else if (each.equals(reported.get(group))
+                && (listing.modifiedMillis != each.modifiedMillis
+                        || (each.run.refusal() instanceof StorageException
+                                && System.nanoTime() - each.startedNanos > RETRY_GAP.toNanos()))) {
             hosted.remove(group);
         }
     }
@@ -153,7 +160,7 @@ final class HostedGroups {
             run.run();
             ends.release();
         });
-        hosted.put(group, new Hosted(file, listing.modifiedMillis, run, thread));
+        hosted.put(group, new Hosted(file, listing.modifiedMillis, System.nanoTime(), run, thread));
         thread.start();
     }
 
@@ -187,7 +194,7 @@ final class HostedGroups {
                         "Group {} is not running. {}{}",
                         entry.getKey(),
                         refusal.getMessage(),
-                        isAnyLeft
+                        isAnyLeft && refusal instanceof ConfigException
                                 ? " The other groups go on. Save " + entry.getValue().file + " to try this one again."
                                 : "");
             }

@@ -1,7 +1,6 @@
 package org.tallystick.node;
 
 import io.micrometer.core.instrument.Gauge;
-import org.tallystick.node.monitor.ReplicaLoad;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,6 +30,7 @@ import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.monitor.NodePorts;
+import org.tallystick.node.monitor.ReplicaLoad;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.Introductions;

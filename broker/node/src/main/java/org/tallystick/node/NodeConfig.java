@@ -1,11 +1,11 @@
 package org.tallystick.node;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -215,7 +215,11 @@ public record NodeConfig(
                 clientListen,
                 httpListen,
                 parseConsole(in),
-                in.has("ownNodes") ? in.addresses("ownNodes") : httpListen != null && listedGroups.size() > 1 ? Collections.nCopies(Collections.max(listedGroups) + 1, httpListen) : List.of(),
+                in.has("ownNodes")
+                        ? in.addresses("ownNodes")
+                        : httpListen != null && listedGroups.size() > 1
+                                ? Collections.nCopies(Collections.max(listedGroups) + 1, httpListen)
+                                : List.of(),
                 Math.ceilDiv(in.integer("maxClients", 1, 1_000_000, 50_000), sharers),
                 parseHeap(in),
                 Math.ceilDiv(

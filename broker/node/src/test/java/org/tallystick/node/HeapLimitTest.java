@@ -17,6 +17,7 @@ import org.tallystick.node.local.LaunchOptions;
 class HeapLimitTest {
     private static final long BYTES_PER_ABUSED_PARTITION = 75_000 + 27_000;
     private static final long BYTES_PER_DELETED_PARTITION = 3_000;
+    private static final long ROW_STOCKS_BYTES = 400_000_000;
     private static final long OTHER_BYTES = 1_100_000_000;
 
     @Test
@@ -36,10 +37,11 @@ class HeapLimitTest {
 
     @Test
     void soDoesTheSmallestHeapThatANodeStartsWith() {
-        assertThat(Preflight.MIN_HEAP_BYTES)
-                .isGreaterThan(Catalog.MAX_PARTITIONS_PER_GROUP * BYTES_PER_ABUSED_PARTITION
-                        + (Catalog.MAX_HOSTED_PER_GROUP - Catalog.MAX_PARTITIONS_PER_GROUP)
-                                * BYTES_PER_DELETED_PARTITION
-                        + OTHER_BYTES);
+        long ofAGroup = Catalog.MAX_PARTITIONS_PER_GROUP * BYTES_PER_ABUSED_PARTITION
+                + (Catalog.MAX_HOSTED_PER_GROUP - Catalog.MAX_PARTITIONS_PER_GROUP) * BYTES_PER_DELETED_PARTITION
+                + OTHER_BYTES;
+        for (int groups : List.of(1, 2, 8, 143)) {
+            assertThat(Preflight.minHeapBytes(groups)).isGreaterThan(groups * ofAGroup + ROW_STOCKS_BYTES);
+        }
     }
 }

@@ -32,10 +32,14 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
     private final BlockingQueue<ToClient> answers = new LinkedBlockingQueue<>();
 
     RawLink(LocalIdentity self, int member, Address address, int lane) {
+        this(self, new RemoteIdentity.Node(0, member), address, lane);
+    }
+
+    RawLink(LocalIdentity self, RemoteIdentity.Node node, Address address, int lane) {
         connection = TRANSPORT.connect(
                 TRANSPORT.nextLoop(),
                 self,
-                new RemoteIdentity.Node(0, member),
+                node,
                 address,
                 lane,
                 LinkLimits.CLIENT.withHandshakeTimeout(PATIENCE),
@@ -71,6 +75,10 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
             throw new AssertionError(e);
         }
         throw new AssertionError("The answer did not come. Others: " + skipped + ". Closed by: " + closed.getNow(null));
+    }
+
+    boolean isOpen() {
+        return opened.join() && !closed.isDone();
     }
 
     TransportException awaitClose() {

@@ -1,11 +1,11 @@
 package org.tallystick.config;
 
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.Signature;
@@ -27,7 +27,8 @@ public final class PublicFiles {
         SortedMap<Integer, NodeEntry> byGroup = readGroups(file, group);
         NodeEntry node = byGroup.get(group);
         if (node == null) {
-            throw new ConfigException(file + " has keys for the groups " + byGroup.keySet() + ", and none for group " + group + ".");
+            throw new ConfigException(
+                    file + " has keys for the groups " + byGroup.keySet() + ", and none for group " + group + ".");
         }
         return node;
     }

@@ -34,8 +34,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,6 +81,9 @@ public final class Transport implements AutoCloseable {
     /** The sockets of a {@link #share}. Null if the threads are this transport's own, since their end closes every socket. */
     private final @Nullable ChannelGroup shareSockets;
 
+    /** By their size. Those that listen on a transport's shares have one budget for all their ports (P9). */
+    private final Map<Long, FrameBudgets> frameBudgetsOfShares;
+
     /** The threads are daemons, named after {@code name}. When busy they put work off by up to a millisecond, to do it in bulk. */
     public Transport(String name, int threads) {
         this(name, threads, true);
@@ -108,12 +113,14 @@ public final class Transport implements AutoCloseable {
         tls = new Tls(prefersNative);
         contexts.add(tls.clientContext());
         shareSockets = null;
+        frameBudgetsOfShares = new ConcurrentHashMap<>();
     }
 
     private Transport(Transport owner, EventLoopGroup threads, List<Loop> shared) {
         usesEpoll = owner.usesEpoll;
         group = threads;
         tls = owner.tls;
+        frameBudgetsOfShares = owner.frameBudgetsOfShares;
         shared.forEach(loop -> loops.add(new Loop(loop, loops.size())));
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
         shareSockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -225,7 +232,9 @@ public final class Transport implements AutoCloseable {
         contexts.add(context);
         var listener = new Listener(maxConnections);
         var greeting = new Greeting.Callee(acceptor, listener);
-        var frameBudgets = new FrameBudgets(acceptor.frameBudgetBytes());
+        FrameBudgets frameBudgets = shareSockets == null
+                ? new FrameBudgets(acceptor.frameBudgetBytes())
+                : frameBudgetsOfShares.computeIfAbsent(acceptor.frameBudgetBytes(), FrameBudgets::new);
         var backlogBudgets = new BacklogBudgets(acceptor::backlogBudgetBytes);
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)

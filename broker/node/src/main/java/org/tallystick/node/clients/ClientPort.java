@@ -95,11 +95,6 @@ public final class ClientPort implements Acceptor {
         return handshakes.listen(address, self, LIMITS, maxConnections, this);
     }
 
-    @Override
-    public long frameBudgetBytes() {
-        return heapBytes / 16;
-    }
-
     /** Most of a node's clients are its own member's, so they have the larger part. */
     @Override
     public long backlogBudgetBytes(int member) {

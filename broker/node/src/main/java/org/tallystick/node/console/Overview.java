@@ -1,6 +1,5 @@
 package org.tallystick.node.console;
 
-import org.tallystick.node.monitor.ReplicaLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -11,6 +10,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /**
  * What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders.

@@ -99,7 +99,8 @@ final class OwnNodes {
             answer = json.missingNode();
         }
         if (!answer.has("exchange") && answer.path("group").asInt(-1) == group) {
-            return new Row(group, address, State.NO_ANSWER, answer.path("problem").textValue());
+            return new Row(
+                    group, address, State.NO_ANSWER, answer.path("problem").textValue());
         }
         if (!answer.path("exchange").asText().equals(seat.roster().exchange().toString())
                 || !answer.path("member").asText().equals(seat.roster().memberName(seat.member()))

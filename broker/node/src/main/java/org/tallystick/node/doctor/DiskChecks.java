@@ -35,7 +35,10 @@ final class DiskChecks {
         try {
             FileStore disk = Files.getFileStore(folder);
             return List.of(
-                    space(disk.getUsableSpace(), disk.getTotalSpace(), StoreOptions.DEFAULT.asOneOf(groups).reserveBytes()),
+                    space(
+                            disk.getUsableSpace(),
+                            disk.getTotalSpace(),
+                            StoreOptions.DEFAULT.asOneOf(groups).reserveBytes()),
                     syncs(disk.type(), medianSyncMicros(folder)));
         } catch (IOException e) {
             return List.of(

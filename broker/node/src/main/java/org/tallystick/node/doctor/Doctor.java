@@ -1,16 +1,16 @@
 package org.tallystick.node.doctor;
 
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ClientProfile;
@@ -47,7 +47,8 @@ public final class Doctor {
             }
         }
         return groupsByFinding.entrySet().stream()
-                .map(found -> found.getValue().size() == groups.size() || OF_THE_MACHINE.contains(found.getKey().subject())
+                .map(found -> found.getValue().size() == groups.size()
+                                || OF_THE_MACHINE.contains(found.getKey().subject())
                         ? found.getKey()
                         : found.getKey().inGroups(found.getValue()))
                 .toList();
@@ -60,7 +61,8 @@ public final class Doctor {
                 "The node will not start. Mend that and run this again: the other checks need these files.");
     }
 
-    private static List<Finding> examine(Path configFile, int group, List<Integer> groups, @Nullable ClientProfile profile) {
+    private static List<Finding> examine(
+            Path configFile, int group, List<Integer> groups, @Nullable ClientProfile profile) {
         NodeConfig config;
         try {
             config = NodeConfig.read(configFile, group);

@@ -2,6 +2,7 @@ package org.tallystick.node.doctor;
 
 import java.util.Collection;
 import java.util.stream.Collectors;
+
 /** @param advice what to do about it; empty if all is well */
 public record Finding(Verdict verdict, String subject, String text, String advice) {
     public enum Verdict {
@@ -16,7 +17,8 @@ public record Finding(Verdict verdict, String subject, String text, String advic
 
     Finding inGroups(Collection<Integer> groups) {
         String numbers = groups.stream().map(String::valueOf).collect(Collectors.joining(", "));
-        return new Finding(verdict, subject, (groups.size() == 1 ? "Group " : "Groups ") + numbers + ": " + text, advice);
+        return new Finding(
+                verdict, subject, (groups.size() == 1 ? "Group " : "Groups ") + numbers + ": " + text, advice);
     }
 
     static Finding ok(String subject, String text) {

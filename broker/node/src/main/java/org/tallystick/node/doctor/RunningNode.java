@@ -1,6 +1,5 @@
 package org.tallystick.node.doctor;
 
-import org.tallystick.node.monitor.ReplicaLoad;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -13,10 +12,17 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Monitoring;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** What the configured node says at {@code /ready}. */
 record RunningNode(
-        boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit, String cold, long replicaPercent) {
+        boolean isReady,
+        boolean isHealthy,
+        boolean isHalted,
+        String problem,
+        long openFileLimit,
+        String cold,
+        long replicaPercent) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -41,7 +47,7 @@ record RunningNode(
                     answer.path("problem").asText(),
                     answer.path("openFileLimit").asLong(),
                     answer.path("cold").asText(),
- answer.path("replicaPercent").asLong());
+                    answer.path("replicaPercent").asLong());
             return isThisNode ? Optional.of(node) : Optional.empty();
         } catch (IOException | IllegalArgumentException noAnswer) {
             return Optional.empty();

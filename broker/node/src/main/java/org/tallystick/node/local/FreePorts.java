@@ -1,6 +1,5 @@
 package org.tallystick.node.local;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.roster.Address;
 
 /** Finds loopback ports that will still be free when a node restarts. */

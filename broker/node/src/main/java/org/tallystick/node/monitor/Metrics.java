@@ -49,7 +49,8 @@ public final class Metrics {
                 seat);
         // A node maps no such memory, and the number of series has a budget.
         registry.config().meterFilter(MeterFilter.deny(id -> "mapped - 'non-volatile memory'".equals(id.getTag("id"))));
-        // The buffers' capacity says the same as the memory that they use.
+        // The buffers' number and capacity say the same as the memory that they use.
+        registry.config().meterFilter(MeterFilter.denyNameStartsWith("jvm.buffer.count"));
         registry.config().meterFilter(MeterFilter.denyNameStartsWith("jvm.buffer.total.capacity"));
         // Of the JVM's pools for code and classes, only what is used is of interest.
         registry.config()

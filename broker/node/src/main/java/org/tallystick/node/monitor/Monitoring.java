@@ -69,7 +69,9 @@ public final class Monitoring {
                 .put("member", seat.roster().memberName(seat.member()))
                 .put("group", seat.groupId())
                 .put("cold", coldState())
-                .put("replicaPercent", Math.round(meters.get(ReplicaLoad.PERCENT).gauge().value()))
+                .put(
+                        "replicaPercent",
+                        Math.round(meters.get(ReplicaLoad.PERCENT).gauge().value()))
                 .put("openFileLimit", OpenFiles.limit());
         return Response.of(problem.isEmpty() ? 200 : 503, "application/json", body + "\n");
     }

@@ -26,7 +26,8 @@ public final class NodePorts {
     private static final Pattern FAMILY_START = Pattern.compile("(?m)^(?=# HELP )");
 
     /** These are the same for every group, so a sum over the groups would count them many times. */
-    private static final Pattern OF_THE_PROCESS = Pattern.compile("# HELP ((tallystick_)?jvm_|process_|tallystick_groups_not_running )");
+    private static final Pattern OF_THE_PROCESS =
+            Pattern.compile("# HELP ((tallystick_)?jvm_|process_|tallystick_groups_not_running )");
 
     private record Port(HttpPort http, NavigableMap<Integer, HttpRoutes> byGroup) {}
 

@@ -42,7 +42,8 @@ public final class ReplicaLoad {
     public static Optional<String> warningAt(long percent) {
         return percent < NEARLY_FULL_PERCENT
                 ? Optional.empty()
-                : Optional.of("The replica works " + Math.min(percent, 100) + "% of the time, and falls behind from about 75%.");
+                : Optional.of("The replica works " + Math.min(percent, 100)
+                        + "% of the time, and falls behind from about 75%.");
     }
 
     public void start(Worker timer) {

@@ -1,6 +1,5 @@
 package org.tallystick.node.doctor;
 
-import org.tallystick.node.clients.OpenFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.node.doctor.Finding.Verdict.OK;
 import static org.tallystick.node.doctor.Finding.Verdict.PROBLEM;
@@ -9,6 +8,7 @@ import static org.tallystick.node.doctor.Finding.Verdict.WARNING;
 
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.tallystick.node.clients.OpenFiles;
 
 /** The judgements that a test cannot provoke on a real machine. OperationsTest runs the command. */
 class DoctorTest {
@@ -40,9 +40,15 @@ class DoctorTest {
 
     @Test
     void theLimitOnOpenFilesMustCoverTheClients() {
-        assertThat(Doctor.openFiles("It", 1024, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(PROBLEM);
-        assertThat(Doctor.openFiles("It", 50_000, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(WARNING);
-        assertThat(Doctor.openFiles("It", 131_072, 50_000, OpenFiles.besidesClients(7)).verdict()).isEqualTo(OK);
+        assertThat(Doctor.openFiles("It", 1024, 50_000, OpenFiles.besidesClients(7))
+                        .verdict())
+                .isEqualTo(PROBLEM);
+        assertThat(Doctor.openFiles("It", 50_000, 50_000, OpenFiles.besidesClients(7))
+                        .verdict())
+                .isEqualTo(WARNING);
+        assertThat(Doctor.openFiles("It", 131_072, 50_000, OpenFiles.besidesClients(7))
+                        .verdict())
+                .isEqualTo(OK);
     }
 
     @Test
@@ -91,7 +97,10 @@ class DoctorTest {
     @Test
     void aReplicaThatIsNearlyFullGetsAWarning() {
         assertThat(new RunningNode(true, true, false, "", 0, "ok", 59).load()).isEmpty();
-        assertThat(new RunningNode(true, true, false, "", 0, "ok", 60).load().orElseThrow().advice())
+        assertThat(new RunningNode(true, true, false, "", 0, "ok", 60)
+                        .load()
+                        .orElseThrow()
+                        .advice())
                 .contains("topic grow");
     }
 }

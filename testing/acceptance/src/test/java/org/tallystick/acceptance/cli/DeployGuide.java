@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 
 /** The blocks of commands in a guide that say where they run. */
 final class DeployGuide {
-    private static final Pattern BLOCK =
-            Pattern.compile("```sh\n# On (each|one|enough) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
+    private static final Pattern BLOCK = Pattern.compile(
+            "```sh\n# On (each|one|enough) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
     private static final Pattern SEND = Pattern.compile("^# Send (\\S+) to (each|one|your) (\\w+)$", Pattern.MULTILINE);
 
     /** @param whose "each" member's machine, that of the "one" who volunteers, those of "enough" others for a quorum, or "your" own */

@@ -1,16 +1,12 @@
 package org.tallystick.acceptance.cli;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
-import org.tallystick.node.Preflight;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,10 +19,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.Preflight;
 import org.tallystick.node.local.FreePorts;
 
 /** Four organizations follow docs/guides/deploy.md word for word, from the release archive. Each machine is a folder. */
@@ -38,7 +38,8 @@ class DeployGuideTest {
     private static final String FINGERPRINT = "Fingerprint: ";
 
     /** The nodes are told that they have 8 cores, which call for two groups if this machine's memory allows. */
-    private static final int GROUPS = Preflight.groupsFor(8, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    private static final int GROUPS = Preflight.groupsFor(
+            8, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
     private final Map<String, Map<String, String>> variables = new HashMap<>();
     private final List<TallyProcess> nodes = new ArrayList<>();
@@ -177,11 +178,14 @@ class DeployGuideTest {
     @Order(Integer.MAX_VALUE)
     void aGroupMovesToAnotherMachineWhileAnAppPublishesInBoth() throws IOException {
         assumeTrue(GROUPS == 2, "this machine has too little memory for two groups");
-        assertThat(run("bank", "office", "tally roster inspect roster.json").succeeded().out())
+        assertThat(run("bank", "office", "tally roster inspect roster.json")
+                        .succeeded()
+                        .out())
                 .contains("It has 2 groups.", "Each group has a disk of 1024 GiB");
         assertThat(run("bank", "node", "tally doctor").out()).contains("Group 1: \"peerListen\"");
         String app = "export TALLY_PROFILE=trade-finance.profile; ";
-        run(VOLUNTEER, "app", app + "tally topic create load --partitions 8 --spread 2").succeeded();
+        run(VOLUNTEER, "app", app + "tally topic create load --partitions 8 --spread 2")
+                .succeeded();
         TallyProcess publisher = start(VOLUNTEER, "app", app + """
                 for ((n = 1; ; n++)); do echo $n; [ ! -e moved ] || { echo $n > last; break; }; sleep 0.01; done |
                     tally publish load""");
@@ -194,10 +198,16 @@ class DeployGuideTest {
             publisher.finish().succeeded();
         }
 
-        run(VOLUNTEER, "app", app + "tally subscribe load --from-beginning --max $(cat last) | sort -n | cmp - <(seq $(cat last))")
+        run(
+                        VOLUNTEER,
+                        "app",
+                        app
+                                + "tally subscribe load --from-beginning --max $(cat last) | sort -n | cmp - <(seq $(cat last))")
                 .succeeded();
         nodes.getFirst().awaitOutput("Group 1 has stopped");
-        assertThat(run(VOLUNTEER, "app", app + "tally status --member customs").succeeded().out())
+        assertThat(run(VOLUNTEER, "app", app + "tally status --member customs")
+                        .succeeded()
+                        .out())
                 .contains(":" + (Integer.parseInt(variablesOf(VOLUNTEER).getOrDefault("CLIENT_PORT", "")) + 1))
                 .doesNotContain("no answer");
     }
@@ -239,7 +249,7 @@ class DeployGuideTest {
         String swap = """
                 mkdir swapped && cp customs.member port.member line.member swapped && cd swapped
                 tally keys node --peer-address a:1 --client-address a:2
-                sed "s/\\"signingKey.*/$(grep signingKey node.pub)/" ../bank.member > bank.member
+                sed "0,/\\"signingKey.*/s//$(grep signingKey node.pub)/" ../bank.member > bank.member
                 tally roster assemble tidewater *.member --out ../../../bank/office/swapped.json""";
         run(VOLUNTEER, "office", swap).succeeded();
 

@@ -5,18 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.config.Folders;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.GroupFiles;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
-import org.tallystick.config.Folders;
 
 /** Each member's node hosts three groups. Two members lose the data of groups 1 and 2, and group 0 runs on through their recovery. */
 class RecoveryOfSeveralGroupsTest {
@@ -51,7 +50,11 @@ class RecoveryOfSeveralGroupsTest {
             list("[0]");
             for (int member = 0; member < MEMBERS; member++) {
                 var node = exchange.node(member);
-                exchange.await(member, "alone in its node", _ -> node.log().contains("Group 1 has stopped") && node.log().contains("Group 2 has stopped"));
+                exchange.await(
+                        member,
+                        "alone in its node",
+                        _ -> node.log().contains("Group 1 has stopped")
+                                && node.log().contains("Group 2 has stopped"));
                 for (int group = 1; group < GROUPS && member < 2; group++) {
                     Folders.delete(files.dataFolder(member).resolve("group-" + group));
                 }
@@ -60,7 +63,9 @@ class RecoveryOfSeveralGroupsTest {
             publish("beside", "meanwhile");
             onEachNode("supply", "");
             for (int member = 0; member < MEMBERS; member++) {
-                assertThat(tally("recover sign recovery" + as(member)).succeeded().out())
+                assertThat(tally("recover sign recovery" + as(member))
+                                .succeeded()
+                                .out())
                         .contains("Recovery 1 of group 1", "Recovery 1 of group 2");
             }
             onEachNode("enact", "");
@@ -69,7 +74,10 @@ class RecoveryOfSeveralGroupsTest {
 
             publish("kept --partition 0", "third");
             publish("kept --partition 1", "fourth");
-            assertThat(tally("subscribe kept --from-beginning --max 4").succeeded().out().lines())
+            assertThat(tally("subscribe kept --from-beginning --max 4")
+                            .succeeded()
+                            .out()
+                            .lines())
                     .containsExactlyInAnyOrder("first", "second", "third", "fourth");
             assertThat(tally("recover record recovery" + as(0)).succeeded().out())
                     .contains("group 1 is in the governance log", "group 2 is in the governance log");
@@ -83,13 +91,15 @@ class RecoveryOfSeveralGroupsTest {
         for (int member = 0; member < MEMBERS; member++) {
             Files.writeString(files.configFile(member), """
                     { "roster": "../roster.json", "exchange": "%s", "member": "%s", "keys": "keys", "data": "data",
-                      "httpListen": "off", "handOverSeconds": 0, "groups": %s }""".formatted(files.roster().exchange(), files.roster().memberName(member), groups));
+                      "httpListen": "off", "handOverSeconds": 0, "groups": %s }""".formatted(
+                            files.roster().exchange(), files.roster().memberName(member), groups));
         }
     }
 
     private void onEachNode(String step, String options) {
         for (int member = 0; member < MEMBERS; member++) {
-            tally("recover " + step + " " + files.configFile(member) + " recovery --groups 1-2" + options).succeeded();
+            tally("recover " + step + " " + files.configFile(member) + " recovery --groups 1-2" + options)
+                    .succeeded();
         }
     }
 
