@@ -64,6 +64,7 @@ export interface Overview {
   halt: string | null;
   isCutOff: boolean;
   noneToSpare: string | null;
+  nearlyFull: string | null;
   governanceHeight: number;
   cases: number;
   members: Peer[];
@@ -83,8 +84,9 @@ export interface Placement {
 export interface OwnNode {
   group: number;
   address: string | null;
-  state: "READY" | "NOT_READY" | "GROUP_HALTED" | "STUCK" | "NO_ANSWER" | "NOT_LISTED";
+  state: "READY" | "NEARLY_FULL" | "NOT_READY" | "GROUP_HALTED" | "STUCK" | "NO_ANSWER" | "NOT_LISTED";
   problem: string | null;
+  isHere: boolean;
 }
 
 export interface Topic {
@@ -152,8 +154,14 @@ const PATIENCE_MILLIS = 5000;
 /** The node has said that what was asked for is closed to the console, or is not there. */
 class Refusal extends Error {}
 
+/** A node with several groups answers for the one that the page's address names, or else for its first. */
+export function inGroup(path: string): string {
+  const group = new URLSearchParams(location.search).get("group");
+  return group === null ? path : `${path}${path.includes("?") ? "&" : "?"}group=${encodeURIComponent(group)}`;
+}
+
 export async function ask(path: string): Promise<Response> {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) }).catch(() => {
+  const response = await fetch(inGroup(path), { signal: AbortSignal.timeout(PATIENCE_MILLIS) }).catch(() => {
     throw new Error("The node does not answer.");
   });
   if (response.status === 403 || response.status === 404) throw new Refusal(await response.text());

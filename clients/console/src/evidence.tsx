@@ -2,7 +2,7 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { examine, type Examination, type Roster } from "../../verifier-js/src/index.js";
-import { ask, type Case, usePolled } from "./api.js";
+import { ask, inGroup, type Case, usePolled } from "./api.js";
 import { visible } from "./payload.js";
 import { VerdictCard } from "./verdict.js";
 
@@ -25,7 +25,7 @@ function CaseCard({ id, charge, roster }: Case & { roster: Roster }) {
     <section class="card">
       <h2 class="with-legend charge">
         {visible(charge)}
-        <a href={path} download={id}>
+        <a href={inGroup(path)} download={id}>
           Save
         </a>
       </h2>

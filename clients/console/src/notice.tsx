@@ -3,7 +3,7 @@
 import type { Live } from "./live.js";
 
 export function HealthNotice({ live }: { live: Live }) {
-  const { members, quorum, halt, problem, noneToSpare } = live;
+  const { members, quorum, halt, problem, noneToSpare, nearlyFull } = live;
   const absent = members.filter((member) => !member.isVoting).map((member) => member.name);
   const slow = members.filter((member) => member.isSlow).map((member) => member.name);
   const silent = members.filter((member) => !member.isHeard).map((member) => member.name);
@@ -17,7 +17,7 @@ export function HealthNotice({ live }: { live: Live }) {
     );
   }
   if (problem) return <p class="notice warn">This node is not ready. {problem}</p>;
-  if (!noneToSpare) return null;
+  if (!noneToSpare) return nearlyFull ? <p class="notice warn">This group is nearly full. {nearlyFull}</p> : null;
   return (
     <p class="notice warn">
       This node is well. {noneToSpare}

@@ -8,7 +8,15 @@ import { visible } from "./payload.js";
 const POLL_MILLIS = 3000;
 
 /** The worst first. */
-const STATES: OwnNode["state"][] = ["NO_ANSWER", "STUCK", "GROUP_HALTED", "NOT_READY", "NOT_LISTED", "READY"];
+const STATES: OwnNode["state"][] = [
+  "NO_ANSWER",
+  "STUCK",
+  "GROUP_HALTED",
+  "NOT_READY",
+  "NEARLY_FULL",
+  "NOT_LISTED",
+  "READY",
+];
 
 const wordsFor = (state: string) => state.toLowerCase().replace("_", " ");
 
@@ -17,6 +25,7 @@ export function OwnNodes({ live }: { live: Live }) {
   if (!nodes) return error ? <p class="notice warn">{error}</p> : null;
   const byState = STATES.map((state) => nodes.filter((node) => node.state === state)).filter((some) => some.length > 0);
   const unwell = byState.flat().filter((node) => node.state !== "READY" && node.state !== "NOT_LISTED");
+  const here = nodes.filter((node) => node.isHere);
   return (
     <section class="card own-nodes">
       {error && <p class="notice warn">{error} What you see is the last that it said.</p>}
@@ -24,6 +33,16 @@ export function OwnNodes({ live }: { live: Live }) {
         {live.members[live.self]!.name} has {count(nodes.length, "node")}:{" "}
         {byState.map((some) => `${some.length} ${wordsFor(some[0]!.state)}`).join(", ")}
       </h2>
+      {here.length > 1 && (
+        <p>
+          This node hosts several groups. Open the console of group{" "}
+          {here.map((node) => (
+            <>
+              <a href={`?group=${node.group}`}>{node.group}</a>{" "}
+            </>
+          ))}
+        </p>
+      )}
       {nodes.some((node) => node.state === "NOT_LISTED") && (
         <p class="faint">
           To see them all, list their HTTP addresses as <code>ownNodes</code> in this node's <code>node.json</code>.

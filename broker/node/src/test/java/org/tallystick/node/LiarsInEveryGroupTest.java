@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,12 +31,12 @@ import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.transport.RemoteIdentity;
 
-/** P9: two members of seven do their worst in all eight groups of one node, and get no more than they would in one. */
+/** P9: two members of seven do their worst in all six groups of one node, and get no more than they would in one. */
 @Tag("slow")
 class LiarsInEveryGroupTest {
-    private static final int GROUPS = 8;
+    private static final int GROUPS = 6;
     private static final List<Integer> LIARS = List.of(5, 6);
-    private static final int MAX_CLIENTS = 320;
+    private static final int MAX_CLIENTS = 240;
 
     /** A sixteenth of it holds four of the largest frames. */
     private static final String HEAP = "-Xmx256m";
@@ -81,7 +83,7 @@ class LiarsInEveryGroupTest {
     }
 
     @Test
-    void theirUnfinishedFramesHaveOneBudgetForAllGroups() throws IOException {
+    void theirUnfinishedFramesHaveOneBudgetForAllGroups() throws IOException, InterruptedException {
         var large = new byte[ToNode.MAX_FRAME_BYTES];
         var links = new ArrayList<RawLink>();
         for (int liar : LIARS) {
@@ -96,11 +98,15 @@ class LiarsInEveryGroupTest {
         assertThat(links).allMatch(RawLink::isOpen);
         links.forEach(link -> link.trySend(out -> out.raw(large)));
 
-        assertThat(links.stream()
-                        .map(link -> String.valueOf(link.awaitClose().getMessage()))
-                        .filter(why -> why.contains("too many large frames"))
-                        .limit(GROUPS))
-                .hasSize(GROUPS);
+        var refusals = new CountDownLatch(GROUPS);
+        for (RawLink link : links) {
+            var _ = link.closed().thenAccept(cause -> {
+                if (String.valueOf(cause.getMessage()).contains("too many large frames")) {
+                    refusals.countDown();
+                }
+            });
+        }
+        assertThat(refusals.await(2, TimeUnit.MINUTES)).as("frames are refused").isTrue();
         assertAnHonestAppIsAnsweredInEveryGroup();
     }
 

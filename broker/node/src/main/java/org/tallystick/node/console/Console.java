@@ -25,6 +25,7 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.monitor.ReplicaLoad;
 import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
@@ -106,7 +107,9 @@ public final class Console {
         String problem = health.whyNotReady().orElse(null);
         var state = OwnNodes.State.of(
                 health.whyUnhealthy().isEmpty(), health.whyHalted().isPresent(), problem == null);
-        var own = new OwnNodes.Row(seat.groupId(), null, state, problem);
+        var own = new OwnNodes.Row(seat.groupId(), null, state, problem)
+                .withLoad(Math.round(
+                        sources.meters.get(ReplicaLoad.PERCENT).gauge().value()));
         return json(ownNodes.all(sources.roster.get().groups().size(), own, Json.MAPPER));
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** What the member's nodes in all the groups say at {@code /ready}. They are asked only while somebody looks. */
 final class OwnNodes {
@@ -24,6 +25,7 @@ final class OwnNodes {
 
     enum State {
         READY,
+        NEARLY_FULL,
         NOT_READY,
         GROUP_HALTED,
         STUCK,
@@ -38,12 +40,26 @@ final class OwnNodes {
         }
     }
 
-    /** @param address null for this node, and for one that is not listed */
+    /** @param address null for this group, and for one that is not listed
+     * @param isHere whether this port serves its console too */
     record Row(
             int group,
             @Nullable String address,
             State state,
-            @Nullable String problem) {}
+            @Nullable String problem,
+            boolean isHere) {
+        Row(int group, @Nullable String address, State state, @Nullable String problem) {
+            this(group, address, state, problem, address == null && state != State.NOT_LISTED);
+        }
+
+        /** A group that is ready may still call for action. */
+        Row withLoad(long replicaPercent) {
+            return ReplicaLoad.warningAt(replicaPercent)
+                    .filter(_ -> state == State.READY)
+                    .map(text -> new Row(group, address, State.NEARLY_FULL, text + " " + ReplicaLoad.ADVICE, isHere))
+                    .orElse(this);
+        }
+    }
 
     private final Seat seat;
     private final List<Address> addresses;
@@ -112,6 +128,9 @@ final class OwnNodes {
                 answer.path("healthy").asBoolean(),
                 answer.path("halted").asBoolean(),
                 answer.path("ok").asBoolean());
-        return new Row(group, address, state, answer.path("problem").textValue());
+        boolean isHere = seat.groupId() < addresses.size()
+                && addresses.get(seat.groupId()).equals(addresses.get(group));
+        return new Row(group, address, state, answer.path("problem").textValue(), isHere)
+                .withLoad(answer.path("replicaPercent").asLong());
     }
 }

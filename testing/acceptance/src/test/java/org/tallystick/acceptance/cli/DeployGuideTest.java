@@ -60,6 +60,7 @@ class DeployGuideTest {
             own.put("TALLY_JAVA_OPTS", "-Xms256m -Xmn128m -Xmx512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=8");
             own.put("MEMBER", member);
             own.put("HOST", "127.0.0.1");
+            own.put("HOSTED", "auto");
             takeNewPorts(own);
             variables.put(member, own);
         }
