@@ -2,9 +2,10 @@
 #
 #   TALLY_CONFIG=/path/to/folder docker compose -f deploy/compose.yaml up -d
 #
-# That folder holds roster.json, node.key (owned by user 7100) and a node.json with
+# That folder holds roster.json, the keys (owned by user 7100) and a node.json with
 #   "data": "/var/lib/tallystick/data", "markFolder": "/var/lib/tallystick-mark",
 #   "peerListen": "0.0.0.0:7100", "clientListen": "0.0.0.0:7200"
+# For several groups, publish the further ports too.
 # The folder is mounted read-only, so the first start stops, and says how to put its permit in the volume "mark".
 name: tallystick
 services:

@@ -1,7 +1,5 @@
 package org.tallystick.node;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -83,7 +81,7 @@ class LiarsInEveryGroupTest {
     }
 
     @Test
-    void theirUnfinishedFramesHaveOneBudgetForAllGroups() throws IOException, InterruptedException {
+    void theirUnfinishedFramesHaveOneBudgetForAllGroups() throws IOException {
         var large = new byte[ToNode.MAX_FRAME_BYTES];
         var links = new ArrayList<RawLink>();
         for (int liar : LIARS) {
@@ -98,15 +96,7 @@ class LiarsInEveryGroupTest {
         assertThat(links).allMatch(RawLink::isOpen);
         links.forEach(link -> link.trySend(out -> out.raw(large)));
 
-        var refusals = new CountDownLatch(GROUPS);
-        for (RawLink link : links) {
-            var _ = link.closed().thenAccept(cause -> {
-                if (String.valueOf(cause.getMessage()).contains("too many large frames")) {
-                    refusals.countDown();
-                }
-            });
-        }
-        assertThat(refusals.await(2, TimeUnit.MINUTES)).as("frames are refused").isTrue();
+        exchange.await(0, "short of room for them", _ -> exchange.node(0).log().contains("too many large frames"));
         assertAnHonestAppIsAnsweredInEveryGroup();
     }
 

@@ -81,10 +81,6 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
         return opened.join() && !closed.isDone();
     }
 
-    CompletableFuture<TransportException> closed() {
-        return closed.copy();
-    }
-
     TransportException awaitClose() {
         return closed.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     }

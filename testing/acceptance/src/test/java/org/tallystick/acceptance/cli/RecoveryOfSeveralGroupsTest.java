@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.cli;
 
+import org.tallystick.ledger.roster.NodeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,7 +18,7 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
-/** Each member's node hosts three groups. Two members lose the data of groups 1 and 2, and group 0 runs on through their recovery. */
+/** Each member's node hosts three groups. Two members lose the data of groups 1 and 2, and group 0 runs on through their recovery and a change of keys. */
 class RecoveryOfSeveralGroupsTest {
     private static final int MEMBERS = 4;
     private static final int GROUPS = 3;
@@ -81,10 +82,28 @@ class RecoveryOfSeveralGroupsTest {
                     .containsExactlyInAnyOrder("first", "second", "third", "fourth");
             assertThat(tally("recover record recovery" + as(0)).succeeded().out())
                     .contains("group 1 is in the governance log", "group 2 is in the governance log");
+
+            rotateTheKeysOfGroupTwo();
+            exchange.await(0, "restarted in group 2", _ -> exchange.node(0).log().split("\\[group 2] The node of customs", -1).length == 4);
+            publish("kept --partition 1", "fifth");
             assertThat(exchange.node(0).log()).containsOnlyOnce("[group 0] The node of customs");
             assertThat(exchange.unexpectedExits()).isEmpty();
             exchange.killAll();
         }
+    }
+
+    private void rotateTheKeysOfGroupTwo() throws IOException {
+        NodeEntry node = files.roster().group(2).node(0);
+        tally("keys node --groups 2 --out next --peer-address 127.0.0.1:" + (node.peerAddress().port() - 2)
+                        + " --client-address 127.0.0.1:" + (node.clientAddress().port() - 2))
+                .succeeded();
+        Path config = files.configFile(0);
+        Files.writeString(config, Files.readString(config).replace("{", "{ \"nextKeys\": \"../../next\","));
+        tally("propose node next.pub" + as(0)).succeeded();
+        tally("proposal approve 1" + as(1)).succeeded();
+        tally("proposal approve 1" + as(2)).succeeded();
+        tally("roster enact 1").succeeded();
+        tally("roster status --wait 180").succeeded();
     }
 
     private void list(String groups) throws IOException {
