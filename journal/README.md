@@ -46,6 +46,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds |
 | [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
+| [several-groups-in-a-node](several-groups-in-a-node.md) | One process hosts a member's groups, on shares of its threads and budgets. A quiet group is no cheaper. | Holds |
 | [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |
 | [placing-by-load](placing-by-load.md) | The command picks a topic's groups by their messages, bytes and partitions together. | Holds |
 | [summing-up-many-nodes](summing-up-many-nodes.md) | `status` and the console sum nodes up by member, and `describe` rests on certified figures. | Holds |

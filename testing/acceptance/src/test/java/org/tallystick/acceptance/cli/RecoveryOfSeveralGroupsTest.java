@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.tallystick.ledger.roster.NodeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.config.Folders;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.GroupFiles;
 import org.tallystick.node.local.ExchangeFolder;
@@ -84,7 +84,10 @@ class RecoveryOfSeveralGroupsTest {
                     .contains("group 1 is in the governance log", "group 2 is in the governance log");
 
             rotateTheKeysOfGroupTwo();
-            exchange.await(0, "restarted in group 2", _ -> exchange.node(0).log().split("\\[group 2] The node of customs", -1).length == 4);
+            exchange.await(
+                    0,
+                    "restarted in group 2",
+                    _ -> exchange.node(0).log().split("\\[group 2] The node of customs", -1).length == 4);
             publish("kept --partition 1", "fifth");
             assertThat(exchange.node(0).log()).containsOnlyOnce("[group 0] The node of customs");
             assertThat(exchange.unexpectedExits()).isEmpty();
@@ -94,8 +97,9 @@ class RecoveryOfSeveralGroupsTest {
 
     private void rotateTheKeysOfGroupTwo() throws IOException {
         NodeEntry node = files.roster().group(2).node(0);
-        tally("keys node --groups 2 --out next --peer-address 127.0.0.1:" + (node.peerAddress().port() - 2)
-                        + " --client-address 127.0.0.1:" + (node.clientAddress().port() - 2))
+        tally("keys node --groups 2 --out next --peer-address 127.0.0.1:"
+                        + (node.peerAddress().port() - 2) + " --client-address 127.0.0.1:"
+                        + (node.clientAddress().port() - 2))
                 .succeeded();
         Path config = files.configFile(0);
         Files.writeString(config, Files.readString(config).replace("{", "{ \"nextKeys\": \"../../next\","));
