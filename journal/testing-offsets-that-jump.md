@@ -27,6 +27,8 @@ A group with a lost commit is given the start too. Only expired records are miss
 
 **A Java producer's broker can change once.** This is by reading, and was not run. If the gateway does not have an encrypted topic's secret order within 1.5 s, it names brokers as if there were none, and a later answer corrects that.
 Batches without idempotence that are under way just then could pass each other, as at any change of leader. To name no leader meanwhile would keep a topic without a key from its first batch, which is what has the key handed out.
+It was later shown to need no delay at all: a topic's first batch had its key handed out, and half of its partitions then changed their broker. A partition now keeps the broker that it was first shown with
+(`SecretOrderTest#aPartitionKeepsItsBrokerWhenTheFirstBatchHasTheKeyHandedOut`). The price is that, in such a topic and until the gateway restarts, a group that is down can hold up answers about another.
 
 ## The other runs
 

@@ -102,8 +102,9 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
     }
 
     private int leaderOf(GatewayApp app, Topic topic, int kafkasIndex) {
-        int index = app.partitions().indexOf(topic.name(), kafkasIndex);
-        return partsGroups ? idFor(leader, topic.groupOf(index) * IDS_BETWEEN_GROUPS) : leader.id();
+        return partsGroups
+                ? idFor(leader, app.partitions().groupShownFor(topic, kafkasIndex) * IDS_BETWEEN_GROUPS)
+                : leader.id();
     }
 
     private static int idFor(Node gateway, long distance) {

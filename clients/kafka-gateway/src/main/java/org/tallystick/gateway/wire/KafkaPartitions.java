@@ -37,6 +37,9 @@ public final class KafkaPartitions {
     /** The topics whose refusal is in the gateway's log. */
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
+    /** By the ID that a partition of Kafka's would have without an order. */
+    private final Map<Integer, Integer> shownGroups = new ConcurrentHashMap<>();
+
     KafkaPartitions(GatewayApp app) {
         this.app = app;
     }
@@ -105,6 +108,17 @@ public final class KafkaPartitions {
     public int indexOf(String topic, int kafkas) {
         Known known = byTopic.get(topic);
         return known == null ? kafkas : known.order.partitionOf(kafkas);
+    }
+
+    /**
+     * The group whose broker leads that partition of Kafka's. P2: it stays as it was first shown, also if the order was unknown then,
+     * since batches that went to two brokers could pass each other. Any broker serves any partition.
+     */
+    public int groupShownFor(Topic topic, int kafkas) {
+        return needsAnOrder(topic)
+                ? shownGroups.computeIfAbsent(
+                        topic.partitionId(kafkas), _ -> topic.groupOf(indexOf(topic.name(), kafkas)))
+                : topic.groupOf(kafkas);
     }
 
     /** Only once a partition with that number has been found. */

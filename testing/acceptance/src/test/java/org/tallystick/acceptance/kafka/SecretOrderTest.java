@@ -176,6 +176,35 @@ class SecretOrderTest {
         assertThat(rig.log(topic)).isEmpty();
     }
 
+    /** Batches without idempotence that went to two brokers could pass each other. */
+    @Test
+    void aPartitionKeepsItsBrokerWhenTheFirstBatchHasTheKeyHandedOut() throws Exception {
+        String topic = rig.exchange.roster().memberName(0) + "." + rig.name("secrets");
+        rig.client
+                .governance()
+                .propose(
+                        rig.exchange.folder().authority(0),
+                        "",
+                        new CreateTopic(topic, 64).inGroups(List.of(0, 1)).encrypted())
+                .join();
+        GatewayRig.until("the topic had its brokers", () -> brokersOf(topic).size() == 64);
+        Map<Integer, Integer> before = brokersOf(topic);
+
+        try (var producer = rig.producer()) {
+            producer.send(new ProducerRecord<>(topic, "key", "first")).get();
+        }
+
+        assertThat(brokersOf(topic)).isEqualTo(before);
+    }
+
+    private Map<Integer, Integer> brokersOf(String topic) {
+        try (var consumer = rig.consumer()) {
+            return consumer.partitionsFor(topic).stream()
+                    .collect(Collectors.toMap(
+                            PartitionInfo::partition, one -> one.leader().id()));
+        }
+    }
+
     private String encryptedTopic() {
         String name = rig.exchange.roster().memberName(0) + "." + rig.name("secrets");
         rig.client
