@@ -10,6 +10,22 @@ overturns it, so read its state first. The [reference pages](../docs/README.md#r
 Pages keep the words of their time. The *door* is now admission, a *habit* a baseline rate, *patience* the lateness threshold, a *report* in a view change a `ViewChange`,
 a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *checkpoint* an archive pass.
 
+## The key decisions
+
+Read these first.
+
+1. [one-envelope-per-sync](one-envelope-per-sync.md): Thousands of partitions share each signature and each sync.
+2. [tags-in-place-of-signatures](tags-in-place-of-signatures.md): Nodes check a MAC, and a publisher's signature only for cause.
+3. [waves](waves.md): All leaders propose at the same moment, so that their rounds share three syncs.
+4. [the-joint-view-change](the-joint-view-change.md): All of a failed leader's partitions move at once.
+5. [rejoining-after-amnesia](rejoining-after-amnesia.md): A node that has lost its disk cannot contradict its own votes.
+6. [recovering-beyond-f](recovering-beyond-f.md): The members can restart a group that has lost too many disks.
+7. [checkpoints-and-trimming](checkpoints-and-trimming.md): Old messages go, and the chain stays whole.
+8. [deciding-together](deciding-together.md): Members govern the exchange through its own log.
+9. [writing-once-or-twice](writing-once-or-twice.md): How often a message is written to disk.
+10. [a-gateway-without-a-disk](a-gateway-without-a-disk.md): Kafka's clients are served by a gateway that stores all its state in the log.
+11. [where-the-time-goes](where-the-time-goes.md): What limits the whole peak today.
+
 ## The protocol
 
 | Page | What it records | State |
@@ -17,8 +33,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
 | [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Amended by [waves](waves.md) |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | **Superseded** by [the-joint-view-change](the-joint-view-change.md) |
-| [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
-| [the-joint-view-change-under-attack](the-joint-view-change-under-attack.md) | With changes of keys and recoveries in the model, starts from the head hold, and one gap in the older way is closed. | Holds |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Amended by [work-moves-first](work-moves-first.md) |
 | [the-joint-view-change-under-attack](the-joint-view-change-under-attack.md) | With changes of keys and recoveries in the model, starts from the head hold, and one gap in the older way is closed. | Holds |
 | [work-moves-first](work-moves-first.md) | Under load only a failed leader's waiting work moves at once, and the compiler leaves no branch out. | Holds |
@@ -132,13 +146,11 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [one-way-to-resume](one-way-to-resume.md) | Resuming is a write, and a save replaces only the position that its reader resumed from. | Amends [positions-that-last](positions-that-last.md) |
-| [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Holds |
 | [offsets-that-jump](offsets-that-jump.md) | Kafka's offsets name their recovery, so none is used twice. | Amends [facts-beside-an-offset](facts-beside-an-offset.md) |
-| [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | Amended by [offsets-that-jump](offsets-that-jump.md) |
 | [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Replaced by [naming-the-reading-connection](naming-the-reading-connection.md) |
-| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](testing-starts-and-leases.md) |
+| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](checks/testing-starts-and-leases.md) |
 | [one-lease-for-all-readers](one-lease-for-all-readers.md) | Kafka's groups hold a lease too, and a lone reader pauses without its own. | Holds |
-| [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | |
+| [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | Amended by [offsets-that-jump](offsets-that-jump.md) |
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
 | [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |
 | [cheaper-sealing](cheaper-sealing.md) | What encryption costs a client. A native cipher gained nothing. | Holds |
@@ -244,82 +256,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 [bugs/](bugs/README.md) has a page for each bug. Where one of those contradicts a page above, it holds.
 
-### Checks and readings of the fixes
+## Checks
 
-| Page | What it records |
-|---|---|
-| [testing-kafkas-programs](testing-kafkas-programs.md) | MirrorMaker, Streams, Connect and the library at e5fc271fd, with nine finds. |
-| [testing-the-operators-tools](testing-the-operators-tools.md) | Recoveries, lost stores and exit codes at e5fc271fd, with four finds. |
-| [a-leader-that-was-slow-by-itself](a-leader-that-was-slow-by-itself.md) | The simulator objected to an accusation that was true |
-| [a-new-users-trial](a-new-users-trial.md) | The README, the release archive and the small fixes, tried by a newcomer |
-| [a-window-for-checkpoints](a-window-for-checkpoints.md) | Checkpoints that were refused for their date held up a leader's other partitions |
-| [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
-| [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |
-| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Tests that fail by chance |
-| [the-fifth-reading-of-the-core](the-fifth-reading-of-the-core.md) | The fifth reading of the safety core |
-| [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
-| [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
-| [the-second-promise-check](the-second-promise-check.md) | The second promise check |
-| [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
-| [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
-| [a-proposal-that-raced-its-key](a-proposal-that-raced-its-key.md) | The simulator took a true refusal for a false one |
-| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
-| [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
-| [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |
-| [the-third-promise-check](the-third-promise-check.md) | The third promise check |
-| [the-eighth-reading-of-the-core](the-eighth-reading-of-the-core.md) | The eighth reading of the safety core |
-| [the-ninth-reading-of-the-core](the-ninth-reading-of-the-core.md) | The ninth reading of the safety core |
-| [the-eleventh-reading-of-the-core](the-eleventh-reading-of-the-core.md) | The eleventh reading of the safety core |
-| [the-twelfth-reading-of-the-core](the-twelfth-reading-of-the-core.md) | The twelfth reading of the safety core |
-| [the-thirteenth-reading-of-the-core](the-thirteenth-reading-of-the-core.md) | The thirteenth reading of the safety core: the joint view change |
-| [reading-cold-history](reading-cold-history.md) | A second reader of cold history, and eight bugs in recoveries from backups |
-| [the-fourteenth-reading-of-the-core](the-fourteenth-reading-of-the-core.md) | The fourteenth reading of the safety core: cold history, writing ahead, unchecked COMMITs and growth |
-| [the-fifteenth-reading-of-the-core](the-fifteenth-reading-of-the-core.md) | The fifteenth reading of the safety core: trim points from peers, and windows for checkpoints |
-| [the-last-sweeps](the-last-sweeps.md) | The last sweeps of mixed seeds, and the planted bugs that had come to get through |
-| [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
-| [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
-| [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |
-| [the-seventh-promise-check](the-seventh-promise-check.md) | The seventh promise check |
-| [the-eighth-promise-check](the-eighth-promise-check.md) | The eighth promise check |
-| [the-ninth-promise-check](the-ninth-promise-check.md) | The ninth promise check |
-| [testing-the-fixes-of-positions](testing-the-fixes-of-positions.md) | The fixes of saved positions and of the client, with eight finds. |
-| [testing-the-fixes-of-the-node](testing-the-fixes-of-the-node.md) | The fixes of the node and of its status, and the upgrade to level 3. |
-| [testing-the-gateways-fixes](testing-the-gateways-fixes.md) | The fixes of the gateway and the library at a7631cffa, with three finds. |
-| [testing-the-core-under-load](testing-the-core-under-load.md) | The nodes, the library and the commands at a7631cffa, with four recorded runs and nine finds. |
-| [testing-recoveries-from-stores](testing-recoveries-from-stores.md) | Recoveries, upgrades and cold history at a7631cffa, with eight finds. |
-| [testing-the-core-with-ten-members](testing-the-core-with-ten-members.md) | The core at 7e97db113, with recorded runs of up to ten members and two finds. |
-| [testing-kafkas-clients-through-a-loss](testing-kafkas-clients-through-a-loss.md) | The gateway at 7e97db113 with two groups of nodes, with six finds. |
-| [testing-both-upgrades-under-load](testing-both-upgrades-under-load.md) | The upgrades from both earlier releases to 7e97db113, with five finds. |
-| [what-the-tools-answer-in-doubt](what-the-tools-answer-in-doubt.md) | What each command, metric and answer of the gateway said at 7e97db113 when it could not know. |
-| [the-promise-check-with-seven-again](the-promise-check-with-seven-again.md) | The stories that had passed only with four members, and those that had been eased. |
-| [testing-leader-epochs](testing-leader-epochs.md) | The fixes of the gateway and of positions at 17dabbfb3, with six finds. |
-| [testing-monotonic-ageing](testing-monotonic-ageing.md) | The fixes of trims and cold history at 17dabbfb3, with two finds. |
-| [testing-two-recoveries](testing-two-recoveries.md) | The fixes of recoveries and governance from 981ad6b39 on, with four finds. |
-| [testing-confirmed-topics](testing-confirmed-topics.md) | The fixes of the client and of cold history at c04e0cbf7, with one find. |
-| [testing-the-registers-room](testing-the-registers-room.md) | The fixes of registers and of the gateway at a5155cbe7, with two finds. |
-| [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |
-| [testing-the-core-at-a-distance](testing-the-core-at-a-distance.md) | The core at 44449001f, with four recorded runs, a verdict for each promise, and two finds. |
-| [testing-positions-through-recoveries](testing-positions-through-recoveries.md) | The clients and connectors at 44449001f, with seven finds. |
-| [testing-recoveries-after-rot](testing-recoveries-after-rot.md) | Upgrades, recoveries and the operator's answers at 44449001f, with nine finds. |
-| [testing-groups-without-a-commit](testing-groups-without-a-commit.md) | The fixes of positions and of the commands up to 96e8ae488, with eight finds. |
-| [testing-streams-secrets-and-stranded-gateways](testing-streams-secrets-and-stranded-gateways.md) | The fixes of the gateway and of encryption up to 3d3a36b6f, with six finds. |
-| [testing-rot-in-a-journal](testing-rot-in-a-journal.md) | The fixes of recoveries and credentials up to 568c04aac, with three finds. |
-| [testing-the-promises-with-seven](testing-the-promises-with-seven.md) | The core at 4b8dffdf1, with a verdict for each promise, and five finds. |
-| [testing-moves-and-wrong-clocks](testing-moves-and-wrong-clocks.md) | The clients and connectors at 4b8dffdf1, with five finds. |
-| [testing-rescues-and-advice](testing-rescues-and-advice.md) | Upgrades, second recoveries and printed advice at 4b8dffdf1, with eight finds. |
-| [testing-leases-and-paced-registers](testing-leases-and-paced-registers.md) | The fixes of the client and of positions at da9a5e34b, with five finds. |
-| [testing-listed-gateways-and-timestamps](testing-listed-gateways-and-timestamps.md) | The fixes of the gateway at da9a5e34b, with four finds. |
-| [testing-batches-before-the-rot](testing-batches-before-the-rot.md) | The fixes of recoveries at 096aa5fc6, and second checks of changed tests. |
-| [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |
-| [the-store-scripts-on-the-fixed-code](the-store-scripts-on-the-fixed-code.md) | The first cases of the thirteen STORE bugs, run again at 4b8dffdf1. |
-| [testing-overlapping-faults](testing-overlapping-faults.md) | The core at 391f78ea3, with 13 recorded runs, a verdict for the promises that they reach, and one find. |
-| [testing-joins-and-long-outages](testing-joins-and-long-outages.md) | The clients and connectors at 391f78ea3, with eleven finds. |
-| [testing-seals-and-retentions](testing-seals-and-retentions.md) | Upgrades and the operator's tools at 391f78ea3, partly on an older build, with three finds. |
-| [testing-holes-in-history](testing-holes-in-history.md) | The fixes of recoveries and governance at caa4797b0, with one find, and second checks of changed tests. |
-| [testing-copies-and-relays](testing-copies-and-relays.md) | The fixes of the client and of the gateway's producers up to 68a3be164, with three finds. |
-| [testing-sessions-through-outages](testing-sessions-through-outages.md) | The fixes of groups and positions up to 9245613a2, with four finds. |
-| [testing-marks-of-plain-records](testing-marks-of-plain-records.md) | A short test of two fixes of the gateway at a62d6847c, with one find. |
-| [testing-errors-and-emptied-folders](testing-errors-and-emptied-folders.md) | The fixes of false errors and of recoveries from empty folders up to 29f6ad9fb, with six finds. |
-| [testing-marks-and-turnout](testing-marks-and-turnout.md) | The fixes of the node, of level 4 and of the console at ffc199268, with three finds, and second checks of changed tests. |
-| [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |
-| [testing-starts-and-leases](testing-starts-and-leases.md) | Where groups go on, and the readers' lease, at 3006891f7, with five finds. |
+[checks/](checks/README.md) has the reports of testing, of the promise check and of the readings of the safety core.

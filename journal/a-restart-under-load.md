@@ -62,7 +62,7 @@ The records of the seventh check, with its 27 s in `liars`, were not read. The o
 | The same now, with `prompt=1` | At least 20 | 5.0 s | Held |
 | `recovery` 17239 | 5 | 25.3 s | **Failed:** `PATIENT_PUBLISHER_GOT_KAFKA(kafka:kafka)=2605`, with the error of NEW-KAFKA-70 |
 
-That last run was crowded on purpose, to bring back [the stall of 90 s](the-fifth-promise-check.md#what-failed). It did not come: the five nodes took 13 s to start, and after the second recovery every partition had a leader 10 s later.
+That last run was crowded on purpose, to bring back [the stall of 90 s](checks/the-fifth-promise-check.md#what-failed). It did not come: the five nodes took 13 s to start, and after the second recovery every partition had a leader 10 s later.
 So the stall is neither explained nor ruled out. One lead is that `Shortage` lets a node step down even when only a quorum is up, which also turns the joint view change off. No node stepped down in this run.
 
 ## Not done

@@ -29,11 +29,11 @@ Each fix had passed its author's tests. The readers still found a fault in four 
 
 | Package | Faults mended | The worst | Page |
 |---|---|---|---|
-| The node, level 4 and the console | 3 | One lying heartbeat held a replica for 12 s. | [testing-marks-and-turnout](testing-marks-and-turnout.md) |
+| The node, level 4 and the console | 3 | One lying heartbeat held a replica for 12 s. | [testing-marks-and-turnout](checks/testing-marks-and-turnout.md) |
 | Handed keys | 8 | An app that was revoked later in the same batch could fetch the new key. | [handed-keys-under-attack](handed-keys-under-attack.md) |
-| Groups | 5 | librdkafka skipped records if its bootstrap name was not the advertised one. | [testing-starts-and-leases](testing-starts-and-leases.md) |
-| Errors and recovery | 4 | The gateway took an unconfirmed position for a divergence. | [testing-errors-and-emptied-folders](testing-errors-and-emptied-folders.md) |
-| Offsets and producers | 0 | Four edges were documented. | [testing-offsets-that-jump](testing-offsets-that-jump.md) |
+| Groups | 5 | librdkafka skipped records if its bootstrap name was not the advertised one. | [testing-starts-and-leases](checks/testing-starts-and-leases.md) |
+| Errors and recovery | 4 | The gateway took an unconfirmed position for a divergence. | [testing-errors-and-emptied-folders](checks/testing-errors-and-emptied-folders.md) |
+| Offsets and producers | 0 | Four edges were documented. | [testing-offsets-that-jump](checks/testing-offsets-that-jump.md) |
 
 Those last fixes have had no reader of their own. The two changes of tests among them that are not plainly stricter were read by a model that had not made them. `GatewayClocksSetBackTest` keeps both assertions under a real producer ID. `TrimmedPositionAfterALossTest` still demands a stop and no message, and only the error's name has changed.
 

@@ -15,7 +15,7 @@ partition that stood still for good. [protocol.md](../docs/reference/protocol.md
 | q − 1 peers share a governance height | **Failed.** A confirmation stayed in its moment (`SharedHeightTest`). | The same. |
 | q echoes end a silence | Held. The height that they demand is kept, but it was found while all q keys were in use. | Held: q peers include one that knows. |
 | A lock or a `NewView` | Held: retired keys count only where there is no rekey checkpoint. | **Failed.** The node took a lock before any peer had answered, and no leader could ever cover it (`UnheardOfRekeyTest`). |
-| A certificate | Held: more than f of its keys must be in use. | It was thought to hold, and [did not](the-eleventh-reading-of-the-core.md). |
+| A certificate | Held: more than f of its keys must be in use. | It was thought to hold, and [did not](checks/the-eleventh-reading-of-the-core.md). |
 | A recovery, and a parent's stamps | **Failed.** They have pages of their own among the [bugs](bugs/README.md). | The same. |
 | A client's questions to the members | Held: each count is over the answers to one question. | **Failed** for quorums: an answer went on counting once its key was known to be retired (`AnswerUnderARetiredKeyTest`). No such fix helps a count of f + 1, which can be complete before any honest member is heard. The threat model has always excepted that. |
 

@@ -26,7 +26,7 @@ Forbidding a size limit in shared topics would have needed no new field, but wou
 So the size limit now spares what is younger than a least age, and a flood waits on its own member's share.
 
 Checkpoints state their retention, so the obvious layout would have changed a signed format in three verifiers. It would also have been wrong: marks are kept for each thirty-second of the size limit, and with a least age a flood can exceed that limit without bound.
-Such a topic's checkpoints therefore state no size limit. (They state it again, since the least age has had to [age in strides](the-eleventh-reading-of-the-core.md).) Their marks thin out geometrically, at the price that a trim may keep half as much again as it must.
+Such a topic's checkpoints therefore state no size limit. (They state it again, since the least age has had to [age in strides](checks/the-eleventh-reading-of-the-core.md).) Their marks thin out geometrically, at the price that a trim may keep half as much again as it must.
 
 The rule binds only new topics. A quorum may still put a size limit on a shared topic, since that is how it makes room on full disks. The simulator uses that to keep its prompt trims by size.
 

@@ -51,7 +51,7 @@ They are harder in one, since the first fault comes after only 26 s of warming u
 | Piece | Built | Lacking |
 |---|---|---|
 | Clients | [A start on one connection](a-start-on-one-connection.md), with relayed answers, and [held standbys](held-standbys.md). Every address of a name is tried, a home with a wrong clock is left, and an app that reaches only its home works | [TLS sessions are not resumed](a-start-on-one-connection.md#resumed-sessions). The prototype never worked |
-| One view change for many partitions | [Views start from the certified head](the-joint-view-change.md), with the rule in the protocol, [the model](the-joint-view-change-under-attack.md) and the seeds, and [a fresh reading](the-thirteenth-reading-of-the-core.md) | It still takes a statement for each partition |
+| One view change for many partitions | [Views start from the certified head](the-joint-view-change.md), with the rule in the protocol, [the model](the-joint-view-change-under-attack.md) and the seeds, and [a fresh reading](checks/the-thirteenth-reading-of-the-core.md) | It still takes a statement for each partition |
 | A fast start | [The start cache](a-fast-start.md) and [a rehearsed failover](a-warm-failover.md) | The replay is bounded by bytes and slices, and not by time. A returning member is paced by bytes, and has no share of the CPU. On separate machines a return cost up to 9.6 s |
 | A detector on the voting beat | [Built](a-detector-on-the-voting-beat.md) | It cannot tell a long collection from a freeze |
 | Fewer controls | Evictions, a scan, the pacing of a hand-over, a queue for handing back, silence as lateness and the factor of 25 for CPU are gone. [One table](../docs/reference/durations.md) has the loops' durations | [Four of the client's](leaving-a-frozen-member.md#controls-that-were-to-go) stay, since tests fail without each. So do the doubling steps of a return, the slow rise of the pace and the longer first period. [The grace for renewals](stepping-down-sooner.md#the-grace-for-renewals-again) came back |

@@ -25,7 +25,7 @@ It now undoes only rot, and reports run during outages. `RetentionAudit` lets th
 **Cost.** A trimmed partition keeps one more object, and has one more listing an hour. `supply` and `enact` list once for each partition.
 In a group that has ever recovered, a node that catches up from a trim point may cause one more checkpoint there.
 
-**Limits,** from reading the code. [A later reading](../reading-cold-history.md) showed all three to be real, found more, and moved the fix from `supply` and `enact` to `report`.
+**Limits,** from reading the code. [A later reading](../checks/reading-cold-history.md) showed all three to be real, found more, and moved the fix from `supply` and `enact` to `report`.
 
 - A restored node keeps its older start if it only follows the recovery, or if its stored trim point lies beyond its end and a peer's does not. It cannot serve the hole, and may refuse its peers' checkpoints, until the log has been trimmed past it. More than f such nodes could stall the partition.
 - If the trim point is exactly a lone backup's head, a lock of that backup which outranks the stored range is listed as a loss.

@@ -21,7 +21,7 @@ A tool's request for all of a group's offsets also no longer counts as a consume
 
 **Cost.** After a recovery that has lost nothing, such a member's first commit of new records fails too, and its group rebalances once. A bare offset does not show which log it is of.
 
-**Once the log has grown again.** A model that [checked the changed tests](../second-checks-of-changed-tests.md) saw that the old offset still stood if the log had reached it. A run showed that: the group went on at 10 in place of 5.
+**Once the log has grown again.** A model that [checked the changed tests](../checks/second-checks-of-changed-tests.md) saw that the old offset still stood if the log had reached it. A run showed that: the group went on at 10 in place of 5.
 `BareOffsets` now keeps which records of each recovery the gateway has served, and gives a consumer's bare commit the epoch of the record before it. If that was served to nobody, the commit is stored under the recovery of the group's last one. So the group is set back just as before it.
 The test is `OffsetsAcrossGroupsTest#norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead`.
 

@@ -16,7 +16,7 @@ A model that tested the core and had not written it found this, on four unchange
 
 **Cost.** A liar that trickles an answer keeps its connection for ten minutes, and not one. The client still asks others meanwhile.
 
-**That was not enough.** [A model that tested the fix](../testing-rot-in-a-journal.md) sent 1 MB over 128 kbit/s twice. Once it came after 149 s, and once not within 330 s.
+**That was not enough.** [A model that tested the fix](../checks/testing-rot-in-a-journal.md) sent 1 MB over 128 kbit/s twice. Once it came after 149 s, and once not within 330 s.
 In that run the reader left members 28 times, the last because another had proved a greater height.
 
 **The second cause.** The client sees a message grow only by whole TLS records of 16 KiB. It allowed 1 s for the first and 2 s for each further one, and at 128 kbit/s one takes a second. A member that missed those times counted as frozen, so the next got no longer.

@@ -10,4 +10,4 @@
 
 **Cost.** It caused [NEW-KAFKA-61](bug-new-kafka-61.md), so clients that give no name now see one ID again.
 
-**Second reading.** librdkafka and kafkajs, with producers and groups, [followed a gateway back and forth between two addresses](../kafka-clients-through-faults.md). Nothing was found in the fix.
+**Second reading.** librdkafka and kafkajs, with producers and groups, [followed a gateway back and forth between two addresses](../checks/kafka-clients-through-faults.md). Nothing was found in the fix.

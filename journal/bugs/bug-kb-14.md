@@ -1,6 +1,6 @@
 # KB-14: five current nodes changed leaders and certified almost nothing for 90 s (open)
 
-**Found by** [the fifth promise check](../the-fifth-promise-check.md#what-failed), once, after a recovery on crowded cores. Four later runs on real processes did not bring it back.
+**Found by** [the fifth promise check](../checks/the-fifth-promise-check.md#what-failed), once, after a recovery on crowded cores. Four later runs on real processes did not bring it back.
 
 **Tried.** The lead was that a bare quorum feeds its own changes of leader. In the simulator, five of seven nodes started after a power cut, with a waiting message in each of 420 partitions and further ones arriving.
 

@@ -1,12 +1,12 @@
 # KB-16: after a power cut, a backlog never cleared on two cores (open)
 
-**Found by** [a run of `storm.yaml`](../leader-changes-that-do-not-feed-themselves.md#on-real-processes), and by seed 90142 of `waves` in [the ninth promise check](../the-ninth-promise-check.md).
+**Found by** [a run of `storm.yaml`](../leader-changes-that-do-not-feed-themselves.md#on-real-processes), and by seed 90142 of `waves` in [the ninth promise check](../checks/the-ninth-promise-check.md).
 
 **The run.** Seven nodes and all clients shared two cores, and were offered 1,000 messages a second. Before the power cut, their worst 30 s had carried 851 a second.
 On three cores, which carried 4,759 a second, it cleared in 83 s. We argued that two cores had no capacity to spare, so that this is no bug.
 A second model refuted that. The 851 is only a lower bound on the capacity, and a rate 5.6 times lower on two thirds of the cores looks like a collapse.
 
-**The seed.** It has since held twice with seven members on eight cores, on e5fc271fd and [on f341a8261](../the-promise-check-with-seven-again.md).
+**The seed.** It has since held twice with seven members on eight cores, on e5fc271fd and [on f341a8261](../checks/the-promise-check-with-seven-again.md).
 
 **In the simulator,** seven nodes started after a power cut with a waiting message in each of 420 partitions.
 

@@ -1,6 +1,6 @@
 # KC-19: a routine change of keys stopped Kafka groups
 
-**Who found it.** A model that ran [the ninth promise check](../the-ninth-promise-check.md).
+**Who found it.** A model that ran [the ninth promise check](../checks/the-ninth-promise-check.md).
 
 **How it showed.** A group got `GROUP_AUTHORIZATION_FAILED` for a partition in which it had not committed since. For 30 days, a new group with `latest` also read the whole history, which is the first half of KC-14.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A native reader now [replaces only its own position](../one-way-to-resume.md). Whichever saves second in a partition gets `FENCED` until it resumes again, and a group subscriber leaves.
 
-Both still got the messages up to that first save. This page then said that nothing more could be done for a lone reader. [A second check](../second-checks-of-changed-tests.md) showed that the argument holds only for one that is cut off.
+Both still got the messages up to that first save. This page then said that nothing more could be done for a lone reader. [A second check](../checks/second-checks-of-changed-tests.md) showed that the argument holds only for one that is cut off.
 
 **A shared group and Kafka's members** now keep out of each other's way, by a `RollCall`. The gateway gives a member no offsets while a shared group of that name renews its leases in the topic. A subscriber that joins a name which the gateway has met asks through a register, and fails with `FENCED` if the gateway answers that its consumers read the topic.
 A mark in the table would have outlived a dead gateway, and a beat would have cost every app a write every few seconds.

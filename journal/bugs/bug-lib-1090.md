@@ -1,6 +1,6 @@
 # LIB-1090: a lying home could hide a growth by outlasting a request
 
-**Who found it.** A model that tested the client and had not written it, [by reading](../testing-confirmed-topics.md).
+**Who found it.** A model that tested the client and had not written it, [by reading](../checks/testing-confirmed-topics.md).
 
 **How it showed.** In a test, an app reached only its home for 45 s, and the home hid a growth. After 30 s the app placed its keys by the old count of partitions.
 

@@ -1,6 +1,6 @@
 # NEW-BENCH-1: the benchmark's clients ran out of files
 
-**How it showed.** The measurement of [what the fixes cost](../what-the-fixes-cost.md) found it. With a limit of 20,000 open files, `peak.yaml` failed three times of three, while its clients were connecting.
+**How it showed.** The measurement of [what the fixes cost](../checks/what-the-fixes-cost.md) found it. With a limit of 20,000 open files, `peak.yaml` failed three times of three, while its clients were connecting.
 
 **Cause.** Since [NEW-CLIENT-3](bug-new-client-3.md) a client that looks a topic up connects to every member of group 0, and keeps those connections for about 10 s. The benchmark allowed three files for each client.
 

@@ -1,6 +1,6 @@
 # NEW-CORE-100: a thief's distant expiry barred another app's default publishers for good
 
-**How it showed.** By [reading](../the-twelfth-reading-of-the-core.md#a-distant-expiry-in-a-bar). A recovery loses two decisions about one member. One had ended an ID of an honest app, and the other a thief's ID with a distant expiry. The honest app could then begin no row in that partition.
+**How it showed.** By [reading](../checks/the-twelfth-reading-of-the-core.md#a-distant-expiry-in-a-bar). A recovery loses two decisions about one member. One had ended an ID of an honest app, and the other a thief's ID with a distant expiry. The honest app could then begin no row in that partition.
 
 **Cause.** The credentials in a set of `EndedIds` shared one latest expiry.
 

@@ -1,6 +1,6 @@
 # NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle
 
-**How it showed.** The [sixth reading of the core](../the-sixth-reading-of-the-core.md) found it, in the test of [NEW-CORE-32](bug-new-core-32.md). The node had no checkpoint that could anchor the batch, so a reader that reached only this node could not get past it.
+**How it showed.** The [sixth reading of the core](../checks/the-sixth-reading-of-the-core.md) found it, in the test of [NEW-CORE-32](bug-new-core-32.md). The node had no checkpoint that could anchor the batch, so a reader that reached only this node could not get past it.
 
 **Cause.** An idle partition makes no checkpoint. A first fix asked for one when the node saw the views fall, and a restart made it forget that.
 

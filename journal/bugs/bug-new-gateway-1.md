@@ -11,7 +11,7 @@ The consumer would have skipped the new records below that offset, and been told
 **What it does not cover.** Kafka's offsets pin nothing. A consumer that was not connected when the recovery came goes on from its bare offset.
 No gateway can mend that for every client: once the new branch has grown past the offset, a fetch from a consumer that read the lost branch is the same, byte for byte, as one from a consumer that read the new.
 
-**Tests.** `ReceiptsFromOneMemberTest` for the header, on real processes, and `FetchBuffersTest` for the error. A gateway was later [run through a real recovery with a loss](../kafka-clients-through-faults.md).
+**Tests.** `ReceiptsFromOneMemberTest` for the header, on real processes, and `FetchBuffersTest` for the error. A gateway was later [run through a real recovery with a loss](../checks/kafka-clients-through-faults.md).
 
 **Cost.** One more header on records that are read without a quorum.
 

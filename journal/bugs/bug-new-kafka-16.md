@@ -1,6 +1,6 @@
 # NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word
 
-**How it showed.** On real processes, [with Kafka's clients](../kafka-clients-through-faults.md), and again after the fix of [NEW-CLIENT-8](bug-new-client-8.md). All members went back to backups that lacked the last write of the gateway's claim.
+**How it showed.** On real processes, [with Kafka's clients](../checks/kafka-clients-through-faults.md), and again after the fix of [NEW-CLIENT-8](bug-new-client-8.md). All members went back to backups that lacked the last write of the gateway's claim.
 Over a minute after the recovery the gateway was still running, and had logged nothing.
 
 **Cause.** It wrote its claim under the number after its last certified write. The members refused that as a gap, and it tried again for ever. Every new run waits for such a write.

@@ -11,7 +11,7 @@ Renumbered batches come before new ones, and a producer has at most five in flig
 Storing the checksums in the exchange would spare the new batches, but would take a second round trip for every batch to such a topic.
 
 **Tests.** `RenumberedBatchTest#norAreTheyOnceTheyAreTrimmed`, `#norByAGatewayThatCameAfterTheyWereTrimmed` and `#whichRefusesNoMoreBatchesThanCanBeInFlight`, on real processes, and `RecentBatchesTest`.
-The real clients were run too: see [Kafka's clients through faults](../kafka-clients-through-faults.md).
+The real clients were run too: see [Kafka's clients through faults](../checks/kafka-clients-through-faults.md).
 
 **Cost.** In such a topic, a producer that raises its epoch soon after a gateway's restart can have up to five new batches fail in each partition. The checksums take 4 bytes for each record, and for each app at most a thirty-second of the heap.
 Every comparison asks a quorum how far the partition is trimmed.

@@ -6,4 +6,4 @@
 
 **Cause.** The scenario was wrong. It expected level 2 and voted for 3, but this release founds an exchange at 3, and the made-up next one has 4.
 
-**Fix.** Its five levels are each one higher, and nothing else has changed. [The later runs](../the-promise-check-with-seven-again.md#later-runs) have the rerun.
+**Fix.** Its five levels are each one higher, and nothing else has changed. [The later runs](../checks/the-promise-check-with-seven-again.md#later-runs) have the rerun.

@@ -1,6 +1,6 @@
 # OPS-1660: `tally group add` said that a group takes new topics while its nodes were down
 
-**Found by** a model that went through [what the tools answer in doubt](../what-the-tools-answer-in-doubt.md).
+**Found by** a model that went through [what the tools answer in doubt](../checks/what-the-tools-answer-in-doubt.md).
 
 **How it showed.** A group was added before any of its nodes ran. The command exited 0 and said that the group takes new topics. A topic that was placed there took no message.
 

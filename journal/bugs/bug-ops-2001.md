@@ -1,6 +1,6 @@
 # OPS-2001: `recover sign` could give up every log in silence
 
-**Found by** a model that [tested holes in history](../testing-holes-in-history.md) and had not written the code.
+**Found by** a model that [tested holes in history](../checks/testing-holes-in-history.md) and had not written the code.
 
 **How it showed.** Members followed the advice of `sign`, and reported again from empty folders. They left out the supply from their old ones. `sign --check` then exited 0, with no partitions and no `LOSS`. Only a bold sentence in the guide stood against that.
 

@@ -1,6 +1,6 @@
 # What a revoked key had done to positions went unreported, or could not be undone
 
-[The sixth promise check](../the-sixth-promise-check.md) found two holes in [positions that belong to an app's name](../positions-that-last.md). `LastingPositionsTest` has a test for each, which failed before the fix.
+[The sixth promise check](../checks/the-sixth-promise-check.md) found two holes in [positions that belong to an app's name](../positions-that-last.md). `LastingPositionsTest` has a test for each, which failed before the fix.
 
 **A cleared position was not reported.** Each position named the other keys that had written its table. A thief that commits the offset −1 leaves no position to name them.
 After the revocation the app's reader started at the end, and skipped messages with no warning. The table now names those keys too, and they count for every position that it lacks.

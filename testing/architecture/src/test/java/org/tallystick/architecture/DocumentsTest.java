@@ -30,6 +30,9 @@ class DocumentsTest {
         assertThat(repository.missingFrom("journal/README.md"))
                 .as("pages that need a line in journal/README.md")
                 .isEmpty();
+        assertThat(repository.missingFrom("journal/checks/README.md"))
+                .as("pages that need a line in journal/checks/README.md")
+                .isEmpty();
         assertThat(repository.missingFrom("journal/bugs/README.md"))
                 .as("pages that need a line in journal/bugs/README.md")
                 .isEmpty();
@@ -71,10 +74,7 @@ class DocumentsTest {
 
     @Test
     void theReadmeIsShort() throws IOException {
-        String readme = Files.readString(Path.of("../../README.md"));
-        String butKnownIssues = readme.replaceFirst("(?s)## Known issues.*?\n(?=## )", "");
-
-        assertThat(butKnownIssues.length()).isLessThanOrEqualTo(8_000);
+        assertThat(Files.size(Path.of("../../README.md"))).isLessThanOrEqualTo(8_000);
     }
 
     @Test

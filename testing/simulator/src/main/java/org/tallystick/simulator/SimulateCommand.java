@@ -63,27 +63,27 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean leavesClocksApart;
 
     // Turn it on after a change to publisher IDs. It allows two minutes more for progress. Without a recovery it found
-    // nothing in the runs of journal/simulating-recoveries.md, and its gain was not measured by itself.
+    // nothing in the runs of journal/checks/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--expiring-ids", description = "Add publishers whose IDs expire, and outages that outlast those.")
     private boolean hasExpiringIds;
 
     // Turn it on after a change to reads of the latest value. Without a recovery it found nothing in the runs of
-    // journal/simulating-recoveries.md, and its gain was not measured by itself.
+    // journal/checks/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--registers", description = "Have other processes read back what has just been acknowledged.")
     private boolean readsRegisters;
 
     // Turn it on after a change to timeouts or pacing. No check then forbids accusations. Without a recovery it found
-    // nothing in the runs of journal/simulating-recoveries.md, and its gain was not measured by itself.
+    // nothing in the runs of journal/checks/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--links", description = "Give each member a distance of its own, and each link a width.")
     private boolean variesLinks;
 
     // Turn it on after a change to recovery. With --losses it found ten bugs, NEW-SIM-1 to 10, in over 4,000 seeds. See
-    // journal/simulating-recoveries.md.
+    // journal/checks/simulating-recoveries.md.
     @Option(names = "--recoveries", description = "Lose more disks than a group can bear, and recover without a loss.")
     private boolean recovers;
 
     // Turn it on after a change to recovery, or to what a client does after a loss. Some checks then allow more. It
-    // shares those ten finds with --recoveries. See journal/simulating-recoveries.md.
+    // shares those ten finds with --recoveries. See journal/checks/simulating-recoveries.md.
     @Option(names = "--losses", description = "Lose any number of disks, and recover what is left.")
     private boolean losesBatches;
 

@@ -1,33 +1,0 @@
-# Tests that fail by chance
-
-One test that fails now and then blocks every change. After [CI-3](bugs/bug-ci-3.md) we looked for others.
-
-**What was read.** Nearly every test class that runs nodes or a gateway, with its rig, most tests of the transport that use sockets, and the scripts that tests run side by side.
-The tests of the scripts, of the deployment guide and of the second verifier were not read.
-
-**How failures were provoked.** Two or three classes ran at once on five cores, where CI gives five to each. About once a second, one node or gateway of each was stopped
-with SIGSTOP for 0.1 to 0.7 s.
-
-| What ran | How often | Failures |
-|---|---|---|
-| 74 of the 85 acceptance classes, and the tests on real processes in `broker/node` and `testing/faults`, with those stops | once each, and the doubtful tests 3 to 16 times | [CI-10](bugs/bug-ci-10.md), [CI-11](bugs/bug-ci-11.md), and the rest of [CI-3](bugs/bug-ci-3.md) |
-| 40 classes of unit tests that mention threads, clocks or sockets, on overloaded cores | 354 runs | none |
-| The properties of the store, which draw new seeds each time | `CrashTest` 33 times, and the other three classes 65 times | none |
-| The nine decoders that `FuzzTest` fuzzes for 10 s in all | 100 s each | none |
-| Twelve simulator seeds, and the stories `cut` and `spam`, in two JVMs with different identity hashes | once in each | none; the traces and tables were the same |
-| `kcat` at a new gateway whose home tampers ([CI-1](bugs/bug-ci-1.md)) | 15 times | none |
-
-Of the eleven acceptance classes that were left out, `RecoverCommandTest`, `ManyPartitionsTest` and `LargeMessageTest` run nodes. `RunsTest` ran once, without stops.
-
-**What was found.** In all three failures the test was wrong, and in the same way. It took a client to be still at its home, or a member to be still leading. But a client leaves a member
-that misses a ping for a tenth of a second, and the members replace a leader after a few tenths. So a test of a lie must repeat a trial in which the liar was left for being late,
-and must fail if the lie is never met.
-
-**Margins that were measured.** The tests that count processor time used at most an eighth of their limits. In `RunsTest`, the rarest lie took effect 38 times. In four rebuilds like that
-of `RebuildTest`, the liar's forgeries were rejected 9 to 28 times, and in two runs of the test itself at least 3 times. The test needs one.
-
-**What is left.** Two tests have a window of that kind, in which no failure could be provoked, so they are unchanged.
-
-- `tally demo` fails if first-bank's node is held up just while the bank's client reads the governance log. It passed 16 runs with stops, of which 6 stopped only that node.
-- `LiesOnProcessesTest#signaturesAreCheckedOnlyWhereTagsAreAbusedAndThatStopsNothing` wants no signature checked in one round, but a slice that is late gets its signature checked.
-  That round passed 18 times, 10 of them with stops.
