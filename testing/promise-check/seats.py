@@ -4,28 +4,31 @@ from time import sleep
 from typing import Any, Callable
 from features import ColdHistory, Encryption, Feature, journey, recovery
 from operators import await_acks, lines, read_lines
-from rig import Rig, Verdict, ALL, most_faulty, now, quorum, replace
+from rig import Rig, Verdict, ALL, GROUPS, most_faulty, now, quorum, replace
 from scenarios import pick
 
 FIRST_PORT = 20000  # Below those that the system hands out.
 
 
 def prepare(rig: Rig) -> int:
-    """The next member makes its keys and its folder."""
+    """The next member makes its keys, and a folder for each group."""
     m = len(rig.names)
-    folder = rig.exchange / f"joiner{m}"
-    folder.mkdir()
-    peer, client, http = (f"127.0.0.1:{FIRST_PORT + 3 * m + i}" for i in range(3))
-    rig.must("keys", "node", "--out", folder / "node.key", "--peer-address", peer, "--client-address", client)
-    rig.must("keys", "authority", "--out", folder / "authority.key")
-    signed = ("--authority", folder / "authority.key", "--out", folder / "member")
-    rig.must("roster", "member", folder.name, folder / "node.pub", *signed)
-    settings = json.loads((rig.folders[0] / "node.json").read_text())
-    replace(folder / "node.json", json.dumps(settings | dict(member=folder.name, httpListen=http, joining=True)))
-    if "cold" in settings:
-        (folder / "cold").mkdir()
-        shutil.copy(rig.folders[0] / "cold.key", folder)
-    rig.enrol(folder.name, {"peerAddress": peer, "clientAddress": client})
+    name = f"joiner{m}"
+    homes = [rig.exchange / (f"{name}-g{group}" if group else name) for group in range(GROUPS)]
+    for group, (home, founders) in enumerate(zip(homes, rig.homes[0])):
+        home.mkdir()
+        peer, client, http = (f"127.0.0.1:{FIRST_PORT + 100 * group + 3 * m + i}" for i in range(3))
+        rig.must("keys", "node", "--out", home / "node.key", "--peer-address", peer, "--client-address", client)
+        settings = json.loads((founders / "node.json").read_text())
+        settings |= dict(member=name, httpListen=http, joining=True, keys="node.key", nextKeys=None)
+        replace(home / "node.json", json.dumps(settings))
+        if "cold" in settings:
+            (home / "cold").mkdir()
+            shutil.copy(founders / "cold.key", home)
+    rig.must("keys", "authority", "--out", homes[0] / "authority.key")
+    signed = ("--authority", homes[0] / "authority.key", "--out", homes[0] / "member")
+    rig.must("roster", "member", name, *(home / "node.pub" for home in homes), *signed)
+    rig.enrol(homes)
     return m
 
 
@@ -40,7 +43,7 @@ def await_candidate(rig: Rig, seconds: int = 120) -> None:
 def await_epoch(rig: Rig, members: list[int], epoch: int) -> None:
     """Until one of them has stored it."""
     began = now()
-    while now() < began + 60 and not any(rig.metrics(m).get("roster_epoch", 0) >= epoch for m in members):
+    while now() < began + 60 and not any(rig.metrics(m).get("roster_epoch", 0) > GROUPS * (epoch - 1) for m in members):
         sleep(0.02)
 
 

@@ -16,6 +16,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.node.monitor.ReplicaLoad;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,6 +131,11 @@ final class StatusCommand implements Callable<Integer> {
                     health.describe()
                             + exchange.faultsBorneBy(group)
                             + health.advice().map(advice -> " " + advice).orElse(""));
+            Optional<String> load = ReplicaLoad.warningAt(
+                    GroupLoads.replicaPercent(health, roster.group(group).maxFaulty()));
+            if (load.isPresent()) {
+                notes.add(group, "NEARLY FULL. " + load.get() + " " + ReplicaLoad.ADVICE);
+            }
             for (int member : health.membersWithFullShares()) {
                 isOwnShareFull |= member == ownSeat;
                 notes.add(

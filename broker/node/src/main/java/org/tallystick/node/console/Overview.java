@@ -10,6 +10,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /**
  * What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders.
@@ -30,6 +31,7 @@ record Overview(
         @Nullable String halt,
         boolean isCutOff,
         @Nullable String noneToSpare,
+        @Nullable String nearlyFull,
         long governanceHeight,
         int cases,
         List<Peer> members,
@@ -82,6 +84,9 @@ record Overview(
                 healthSampler.whyHalted().orElse(null),
                 status.standing() == Standing.CUT_OFF,
                 healthSampler.whyNoneToSpare(status).orElse(null),
+                ReplicaLoad.warningAt(counters.getOrDefault(ReplicaLoad.PERCENT, 0L))
+                        .map(text -> text + " " + ReplicaLoad.ADVICE)
+                        .orElse(null),
                 status.governanceHeight(),
                 cases,
                 members,

@@ -12,10 +12,17 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Monitoring;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** What the configured node says at {@code /ready}. */
 record RunningNode(
-        boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit, String cold) {
+        boolean isReady,
+        boolean isHealthy,
+        boolean isHalted,
+        String problem,
+        long openFileLimit,
+        String cold,
+        long replicaPercent) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -39,7 +46,8 @@ record RunningNode(
                     answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
                     answer.path("openFileLimit").asLong(),
-                    answer.path("cold").asText());
+                    answer.path("cold").asText(),
+                    answer.path("replicaPercent").asLong());
             return isThisNode ? Optional.of(node) : Optional.empty();
         } catch (IOException | IllegalArgumentException noAnswer) {
             return Optional.empty();
@@ -61,6 +69,10 @@ record RunningNode(
                 ? Finding.ok("node", "It is running, and ready.")
                 : Finding.warning(
                         "node", "It is running, but not ready. " + problem, "See its log, and `tally status`.");
+    }
+
+    Optional<Finding> load() {
+        return ReplicaLoad.warningAt(replicaPercent).map(text -> Finding.warning("load", text, ReplicaLoad.ADVICE));
     }
 
     /** For a store that works with the files as they are now. The node may have been started with others. */
