@@ -82,7 +82,7 @@ final class GrowthChecks {
         String join = hasARival
                 ? "Another proposal for this seat has passed too. Have its proposer run `tally proposal reject`, and try again."
                 : "Start the nodes of " + newcomer
-                + " with \"joining\": true in their node.json, and try again once they have caught up. `tally roster status` shows that.";
+                        + " with \"joining\": true in their node.json, and try again once they have caught up. `tally roster status` shows that.";
         IntStream.range(0, roster.groups().size())
                 .filter(group -> hasARival || !progress.hasACandidateCaughtUpIn(group))
                 .forEach(group -> {

@@ -65,7 +65,8 @@ final class RosterChangeCommands {
                 if (change.addsASeatTo(client.roster())) {
                     GrowthChecks.refuseOverlap(overlaps);
                     boolean hasARival = client.governance()
-                            .read(catalog -> !catalog.decisions().approvedSeats().allMatch(change::equals))
+                            .read(catalog ->
+                                    !catalog.decisions().approvedSeats().allMatch(change::equals))
                             .join()
                             .value();
                     GrowthChecks.ask(client, change).beforeEnacting(hasARival);

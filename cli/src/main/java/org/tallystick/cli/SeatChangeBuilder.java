@@ -52,7 +52,12 @@ final class SeatChangeBuilder {
                             + SafeText.count(groups, "group")
                             + ". It must give `tally roster member` one node for each group, in their order.");
         }
-        return change(roster, roster.members().size(), newcomer.member(), false, byGroup(newcomer.nodes().subList(0, groups)));
+        return change(
+                roster,
+                roster.members().size(),
+                newcomer.member(),
+                false,
+                byGroup(newcomer.nodes().subList(0, groups)));
     }
 
     static boolean isAskedBy(Motion motion) {

@@ -38,9 +38,11 @@ class GrowthChecksTest {
         checks(4, 0, 4, Map.of(USED, 2 * GIB)).beforeApproving();
         checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false);
 
-        assertThatThrownBy(() -> checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false))
+        assertThatThrownBy(() ->
+                        checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false))
                 .hasMessageContainingAll("yet to fetch", "joining");
-        assertThatThrownBy(() -> checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(true))
+        assertThatThrownBy(() ->
+                        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(true))
                 .hasMessageContaining("Another proposal for this seat");
     }
 

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 final class DeployGuide {
     private static final Pattern BLOCK = Pattern.compile(
             "```sh\n# On (each|one|enough|the new) (\\w+?)s?(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
-    private static final Pattern SEND = Pattern.compile("^# Send (\\S+) to (each|one|your|the new) (\\w+)$", Pattern.MULTILINE);
+    private static final Pattern SEND =
+            Pattern.compile("^# Send (\\S+) to (each|one|your|the new) (\\w+)$", Pattern.MULTILINE);
 
     /** @param whose "each" member's machine, that of the "one" who volunteers, those of "enough" others for a quorum, "the new" member's, or "your" own */
     record Place(String whose, String machine) {}
