@@ -120,6 +120,24 @@ class AddedSeatTest {
     }
 
     @Test
+    void thePartitionsOfANewcomerThatHasNotStartedGoOnWithinHalfASecond() {
+        var created = new ArrayList<Topic>();
+        exchange.createTopic("busy", 5, 0, created::add);
+        exchange.runUntil(() -> !created.isEmpty());
+        IntStream.range(0, 5).forEach(index -> desk.publish(created.getFirst(), index, "before " + index, 10));
+        exchange.runUntilAppsAreDone();
+
+        members.addASeat();
+        exchange.runUntil(() -> exchange.count(Milestone.NODE_RETIRED) == 4);
+        List<Publication> after = IntStream.range(0, 5)
+                .mapToObj(index -> desk.publish(created.getFirst(), index, "after " + index, 10))
+                .toList();
+
+        assertThat(exchange.reaches(() -> after.stream().allMatch(Publication::isAcknowledged), SECOND / 2))
+                .isTrue();
+    }
+
+    @Test
     void threeOfFiveCertifyNothing() {
         growTo(5);
         exchange.member(3).cutPower();
@@ -202,6 +220,26 @@ class AddedSeatTest {
 
         assertThat(exchange.member(0).height(RELEASES)).isZero();
         assertThat(exchange.member(0).heightOwed(RELEASES)).isOne();
+    }
+
+    @Test
+    void aReporterEnactsARecoveryAlthoughTheOthersHaveAddedASeatSince() {
+        publishAndWait(1);
+        exchange.conspiracy().recruit(exchange.member(1), List.of(), 0);
+        var attempt = new RecoveryAttempt(exchange, 1);
+        exchange.machines().forEach(attempt::report);
+        assertThat(attempt.plan(false)).isTrue();
+        exchange.member(3).kill();
+        exchange.machines().subList(0, 3).forEach(attempt::enact);
+        exchange.startAll();
+        addASeat();
+
+        // Only the three honest founders have signed it.
+        attempt.enact(exchange.member(3));
+        exchange.startAll();
+        exchange.member(1).cutPower();
+
+        exchange.runUntil(publish("release 4711")::isAcknowledged);
     }
 
     @Test

@@ -28,6 +28,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * The only way to change the safety core. Its inputs are what the inspector has verified. Its commands are safe whenever they are
@@ -110,6 +111,21 @@ public final class Core {
             amnesia.begin();
         }
         partitions.all().forEach(Partition::markChanged);
+    }
+
+    /**
+     * A replica ends before it has stored the certificate of a new seat, and would take no slice until that had been made again. But its
+     * roster holds it. Call it in the first turn.
+     */
+    public void takeProofOfResize() {
+        int epoch = seat.generation().firstEpoch();
+        Partition governance = partitions.get(Catalog.GOVERNANCE_PARTITION);
+        if (epoch > 0 && governance != null && !recovery().isHalted()) {
+            EpochProof proof = EpochProof.chainOf(seat.roster()).get(epoch - 1);
+            if (proof.batch().follows(governance.chain.certified())) {
+                certification.adopt(governance, new CertifiedRange(List.of(proof.batch()), proof.certificate()), null);
+            }
+        }
     }
 
     // Inputs.

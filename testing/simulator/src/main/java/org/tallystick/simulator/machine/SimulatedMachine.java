@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.BackupUpdate;
 import org.tallystick.cold.ColdCounters;
 import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
@@ -383,6 +384,11 @@ public final class SimulatedMachine {
     /** The highest that it has attested in the partition, or 0 while it is down. */
     public long heightOwed(int partition) {
         return process == null ? 0 : process.replica().heightOwed(partition);
+    }
+
+    /** It must be running. */
+    public JournalRecord.RecoveryStatus recovery() {
+        return Objects.requireNonNull(process).replica().recovery();
     }
 
     /** It must be running. */
