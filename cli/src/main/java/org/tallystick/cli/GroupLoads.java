@@ -12,6 +12,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** How busy each group is, for placing new partitions. Each figure is the median of what its nodes say, so it lies between two honest ones. */
 final class GroupLoads {
@@ -50,6 +51,16 @@ final class GroupLoads {
     static GroupLoads ask(TallyClient client) {
         List<MemberStatus> nodes = client.status(false).join();
         return new GroupLoads(client.roster(), nodes);
+    }
+
+    /** What more than f of the group's replicas reach, so that liars cannot make it up. */
+    static long replicaPercent(GroupHealth health, int maxFaulty) {
+        return health.answers().stream()
+                .map(node -> node.counters().getOrDefault(ReplicaLoad.PERCENT, 0L))
+                .sorted(Comparator.reverseOrder())
+                .skip(maxFaulty)
+                .findFirst()
+                .orElse(0L);
     }
 
     private static long median(List<NodeStatus> answers, ToLongFunction<NodeStatus> figure) {

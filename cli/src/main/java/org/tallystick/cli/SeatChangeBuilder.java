@@ -1,10 +1,8 @@
 package org.tallystick.cli;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.config.MemberFile;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Change;
@@ -24,21 +22,10 @@ final class SeatChangeBuilder {
         return change(roster, seat, roster.members().get(seat), true, nodes);
     }
 
-    /** @param groups each node's, or null if they count from 0 */
-    static List<SeatChange.Node> byGroup(List<NodeEntry> nodes, @Nullable List<Integer> groups) {
-        if (groups != null
-                && (groups.size() != nodes.size()
-                        || groups.stream()
-                                        .filter(group -> group >= 0)
-                                        .distinct()
-                                        .count()
-                                != nodes.size())) {
-            throw new CommandException(
-                    "Nothing was proposed: --group must name a different group for each file, such as 0,2.");
-        }
+    /** They count from group 0. */
+    static List<SeatChange.Node> byGroup(List<NodeEntry> nodes) {
         return IntStream.range(0, nodes.size())
-                .mapToObj(i -> new SeatChange.Node(groups == null ? i : groups.get(i), nodes.get(i)))
-                .sorted(Comparator.comparingInt(SeatChange.Node::group))
+                .mapToObj(group -> new SeatChange.Node(group, nodes.get(group)))
                 .toList();
     }
 
@@ -53,18 +40,24 @@ final class SeatChangeBuilder {
 
     static List<Change> member(Roster roster, String leaving, MemberFile successor) {
 
-        return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes(), null));
+        return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes()));
     }
 
     static List<Change> seat(Roster roster, MemberFile newcomer) {
-        if (newcomer.nodes().size() != roster.groups().size()) {
+        int groups = roster.groups().size();
+        if (newcomer.nodes().size() < groups) {
             throw new CommandException(
                     "Nothing was proposed, because " + newcomer.member().name() + " lists "
                             + SafeText.count(newcomer.nodes().size(), "node") + ", and the exchange has "
-                            + SafeText.count(roster.groups().size(), "group")
+                            + SafeText.count(groups, "group")
                             + ". It must give `tally roster member` one node for each group, in their order.");
         }
-        return change(roster, roster.members().size(), newcomer.member(), false, byGroup(newcomer.nodes(), null));
+        return change(
+                roster,
+                roster.members().size(),
+                newcomer.member(),
+                false,
+                byGroup(newcomer.nodes().subList(0, groups)));
     }
 
     static boolean isAskedBy(Motion motion) {

@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.monitor.NodePorts;
+import org.tallystick.node.monitor.ReplicaLoad;
 import org.tallystick.node.peers.CandidateLinks;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
@@ -185,6 +187,8 @@ public final class Node implements AutoCloseable {
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, shared.heapBytesOfAGroup(), platform.newInbox(), meters).start(watch);
+        new ReplicaLoad(meters, platform::nowMicros).start(watch);
+        Gauge.builder("groups.not-running", shared.httpPorts::groupsNotRunning).register(meters);
         new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
         DiskProbe diskProbe = parts.add(new DiskProbe(config.dataFolder()), DiskProbe::close);
