@@ -74,6 +74,18 @@ class LocalIdentityTest {
     }
 
     @Test
+    void aFutureNodeProvesItsOwnKeyAndNoOther() throws Exception {
+        connect(LocalIdentity.ofFutureNode(new LatestRoster(roster), 0, exchange.authority(1)), server);
+        assertThat(next(server.accepted).connection().peer())
+                .isEqualTo(
+                        new RemoteIdentity.FutureNode(0, exchange.authority(1).verifyingKey()));
+
+        var another = new RemoteIdentity.FutureNode(0, exchange.authority(2).verifyingKey());
+        var impostor = new LocalIdentity(LevelRange.OWN, new LatestRoster(roster), another, exchange.authority(1));
+        assertRefused(connect(impostor, server), Reason.UNKNOWN_KEY);
+    }
+
+    @Test
     void aNodeThatTheRosterLacksIsRefused() throws Exception {
         assertRefused(connect(LocalIdentity.ofNode(roster, 5, 200, exchange.nodeKey(3)), server), Reason.UNKNOWN_KEY);
     }

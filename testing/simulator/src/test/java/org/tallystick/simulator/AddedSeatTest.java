@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.app.GovernanceApp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.simulator.app.GovernanceApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;

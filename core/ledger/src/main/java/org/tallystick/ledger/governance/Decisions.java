@@ -52,7 +52,9 @@ public final class Decisions {
 
     /** The same without those that have expired by then, which an idle log does not note. */
     public Stream<SeatChange> approvedSeatsAt(long millis) {
-        return changesThatAre(Decision.State.APPROVED::equals, Math.max(millis, catalog.head().timeMillis()))
+        return changesThatAre(
+                        Decision.State.APPROVED::equals,
+                        Math.max(millis, catalog.head().timeMillis()))
                 .filter(change -> change.addsASeatTo(catalog.roster()));
     }
 
