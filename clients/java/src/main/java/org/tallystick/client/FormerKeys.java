@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.FirstLevelChoice;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.PartitionLeases;
+import org.tallystick.client.positions.GroupAssignment;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.BitSet;

@@ -1,5 +1,9 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.TableNote;
+import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.FirstLevelChoice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.GroupAssignment;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.GroupTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

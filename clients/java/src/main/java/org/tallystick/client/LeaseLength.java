@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.PartitionLeases;
 import java.time.Duration;
 
 /**

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.GroupTable;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;

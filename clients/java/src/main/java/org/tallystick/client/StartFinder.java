@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.CopyNotes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

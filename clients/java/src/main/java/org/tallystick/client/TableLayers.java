@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.GroupTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

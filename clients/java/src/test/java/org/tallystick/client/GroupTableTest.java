@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.positions.GroupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;

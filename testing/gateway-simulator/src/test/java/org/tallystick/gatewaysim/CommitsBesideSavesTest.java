@@ -17,7 +17,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.tallystick.client.GroupTable;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;

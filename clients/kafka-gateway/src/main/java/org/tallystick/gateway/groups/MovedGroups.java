@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.tallystick.client.CopyNotes;
-import org.tallystick.client.TableNote;
+import org.tallystick.client.positions.CopyNotes;
+import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 
 /**

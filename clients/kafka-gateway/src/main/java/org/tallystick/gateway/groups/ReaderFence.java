@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.tallystick.client.GroupPositions;
-import org.tallystick.client.GroupTable;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.TallyClient;

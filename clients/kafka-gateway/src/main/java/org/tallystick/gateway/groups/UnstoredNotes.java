@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import org.tallystick.client.TableNote;
+import org.tallystick.client.positions.TableNote;
 
 /**
  * The notes of first starts for which a table had no room, by who asked. A monitor asks just as a consumer does that assigns itself

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.tallystick.client.CommitFacts;
+import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Right;

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupSubscriber;
-import org.tallystick.client.GroupTable;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.KafkaLease;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Publisher;

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.GroupPositions;
-import org.tallystick.client.GroupTable;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,11 +23,11 @@ import org.tallystick.ledger.log.Limits;
  * @param partitionCount the most that any of them has known the topic to have
  * @param entries in the order in which they joined
  */
-record GroupAssignment(int partitionCount, List<Entry> entries) implements Encodable {
+public record GroupAssignment(int partitionCount, List<Entry> entries) implements Encodable {
     /** They take turns at one register. */
-    static final int MAX_SUBSCRIBERS = 16;
+    public static final int MAX_SUBSCRIBERS = 16;
 
-    static final GroupAssignment EMPTY = new GroupAssignment(0, List.of());
+    public static final GroupAssignment EMPTY = new GroupAssignment(0, List.of());
 
     /** Stands for whichever lone reader has the name. */
     private static final long LONE_READER = 0;
@@ -35,20 +35,20 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     private static final int FORMAT = 1;
 
     /** @param beat differs for each write that its subscriber attempts */
-    record Entry(long subscriber, long beat, BitSet partitions) implements Encodable {
+    public record Entry(long subscriber, long beat, BitSet partitions) implements Encodable {
         private static final int COUNT_BITS = 48;
 
         /** Above the count are the seconds by which the leases last longer than usual. */
-        static long beatOf(long count, Duration lease) {
+        public static long beatOf(long count, Duration lease) {
             return (lease.minus(PartitionLeases.LENGTH).toSeconds() << COUNT_BITS) | count;
         }
 
         /** It may be dropped once it has been seen unchanged for longer. */
-        Duration silence() {
+        public Duration silence() {
             return PartitionLeases.LENGTH.plus(extension()).plusSeconds(2);
         }
 
-        Duration extension() {
+        public Duration extension() {
             return Duration.ofSeconds((beat >>> COUNT_BITS) & 0xff);
         }
 
@@ -63,7 +63,7 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     }
 
     /** @param value null if the register has none */
-    static GroupAssignment decode(byte @Nullable [] value) {
+    public static GroupAssignment decode(byte @Nullable [] value) {
         return value == null
                 ? EMPTY
                 : ByteReader.decode(value, in -> {
@@ -78,36 +78,36 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
         out.u8(FORMAT).u32(partitionCount).list(entries);
     }
 
-    static GroupAssignment ofALoneReader(int partitionCount, long beat) {
+    public static GroupAssignment ofALoneReader(int partitionCount, long beat) {
         // It holds the partitions that are added later too.
         var all = new BitSet();
         all.set(0, CreateTopic.MAX_PARTITIONS);
         return EMPTY.renewedBy(LONE_READER, beat, all, partitionCount);
     }
 
-    Optional<Entry> loneReader() {
+    public Optional<Entry> loneReader() {
         return entries.stream().filter(entry -> entry.subscriber == LONE_READER).findFirst();
     }
 
     /** Nobody reads once it has been seen unchanged for longer. */
-    Duration silence() {
+    public Duration silence() {
         return entries.stream()
                 .map(Entry::silence)
                 .max(Comparator.naturalOrder())
                 .orElse(Duration.ZERO);
     }
 
-    GroupAssignment without(Predicate<Entry> isGone) {
+    public GroupAssignment without(Predicate<Entry> isGone) {
         List<Entry> left = entries.stream().filter(isGone.negate()).toList();
         return left.isEmpty() ? EMPTY : new GroupAssignment(partitionCount, left);
     }
 
-    BitSet partitionsOf(long subscriber) {
+    public BitSet partitionsOf(long subscriber) {
         int place = placeOf(subscriber);
         return place < entries.size() ? entries.get(place).partitions : new BitSet();
     }
 
-    boolean hasRoomFor(long subscriber) {
+    public boolean hasRoomFor(long subscriber) {
         return placeOf(subscriber) < MAX_SUBSCRIBERS;
     }
 
@@ -119,7 +119,7 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     }
 
     /** How many partitions it should have, once it has an entry. Those that joined first get the remainder. */
-    int shareOf(long subscriber) {
+    public int shareOf(long subscriber) {
         int place = placeOf(subscriber);
         int subscribers = Math.max(entries.size(), place + 1);
         return partitionCount / subscribers + (place < partitionCount % subscribers ? 1 : 0);
@@ -131,7 +131,7 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
      * @param kept those of its partitions that it has not let go of
      * @param knownCount how many it knows the topic to have
      */
-    GroupAssignment renewedBy(long subscriber, long beat, BitSet kept, int knownCount) {
+    public GroupAssignment renewedBy(long subscriber, long beat, BitSet kept, int knownCount) {
         var grown = new GroupAssignment(Math.max(partitionCount, knownCount), entries);
         var taken = (BitSet) kept.clone();
         entries.stream().filter(entry -> entry.subscriber != subscriber).forEach(entry -> taken.or(entry.partitions));

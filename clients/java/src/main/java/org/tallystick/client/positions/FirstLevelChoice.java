@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.tallystick.client.GroupTable.Row;
+import org.tallystick.client.positions.GroupTable.Row;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -17,15 +17,15 @@ import org.tallystick.client.model.TopicPartition;
  * <p>A key that had stopped before the client's own began was replaced by it, and a revoked key gives way to any other. Nothing shows
  * which of the rest is right, and only the lowest skips nothing.
  */
-final class FirstLevelChoice {
+public final class FirstLevelChoice {
     /**
      * Stands among a position's former keys if another key had a higher one. So it lasts until the position is saved again, also through
      * the writes of a release that does not know it.
      */
-    static final long LOWEST_OF_SEVERAL = 0;
+    public static final long LOWEST_OF_SEVERAL = 0;
 
     /** The times are those of the key's first and last kept writes to the group's registers. */
-    record OfKey(long key, boolean isOwn, Bookmarks bookmarks, long firstMillis, long lastMillis) {
+    public record OfKey(long key, boolean isOwn, Bookmarks bookmarks, long firstMillis, long lastMillis) {
         private Bookmark in(TopicPartition partition) {
             return Objects.requireNonNull(bookmarks.byPartition().get(partition));
         }
@@ -34,7 +34,7 @@ final class FirstLevelChoice {
     private FirstLevelChoice() {}
 
     /** The result counts as one native save, both in the reader's table and in the gateway's. So whichever is written next prevails. */
-    static Row among(List<OfKey> all, Set<Long> revoked, long usedAtMillis) {
+    public static Row among(List<OfKey> all, Set<Long> revoked, long usedAtMillis) {
         var holders = new HashMap<TopicPartition, List<OfKey>>();
         all.forEach(one -> one.bookmarks
                 .byPartition()

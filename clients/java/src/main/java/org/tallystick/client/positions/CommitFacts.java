@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +24,7 @@ public record CommitFacts(int recovery, int firstPartitionCount, boolean isMarke
     private static final long MARKED = 2;
 
     /** Up to level 3, the bit above the count said that the consumer had named a leader epoch. It is dropped. */
-    static CommitFacts in(List<Long> formerKeys) {
+    public static CommitFacts in(List<Long> formerKeys) {
         return hasFacts(formerKeys)
                 ? new CommitFacts(
                         (int) (formerKeys.get(1) >> Integer.SIZE),
@@ -33,7 +33,7 @@ public record CommitFacts(int recovery, int firstPartitionCount, boolean isMarke
                 : NONE;
     }
 
-    static List<Long> keysIn(List<Long> formerKeys) {
+    public static List<Long> keysIn(List<Long> formerKeys) {
         return hasFacts(formerKeys) ? formerKeys.subList(2, formerKeys.size()) : formerKeys;
     }
 
@@ -41,7 +41,7 @@ public record CommitFacts(int recovery, int firstPartitionCount, boolean isMarke
         return formerKeys.size() >= 2 && (formerKeys.get(0) == UNMARKED || formerKeys.get(0) == MARKED);
     }
 
-    List<Long> before(List<Long> keys) {
+    public List<Long> before(List<Long> keys) {
         long packed = ((long) recovery << Integer.SIZE) | firstPartitionCount;
         return equals(NONE)
                 ? keys

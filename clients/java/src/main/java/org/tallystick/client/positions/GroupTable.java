@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -36,7 +36,7 @@ public final class GroupTable {
     /** What is stored of a table is packed, and then always fits a message. */
     static final int MAX_BYTES = Limits.MIB;
 
-    static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
+    public static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
     static final int MAX_NAME_BYTES = Limits.KIB;
 
     /** Use is dated by the write before it, which may be a day old. So this is a day more than is promised. */
@@ -51,10 +51,10 @@ public final class GroupTable {
      * @param formerKeys for each position, the other keys that have written the table since the app's present key last saved it
      * @param bytes the size of the bookmarks
      */
-    record Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys, int bytes) {
-        static final Row NONE = new Row(0, Bookmarks.NONE, Map.of());
+    public record Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys, int bytes) {
+        public static final Row NONE = new Row(0, Bookmarks.NONE, Map.of());
 
-        Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys) {
+        public Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys) {
             this(
                     usedAtMillis,
                     bookmarks,
@@ -62,7 +62,7 @@ public final class GroupTable {
                     bookmarks.plain().encode().length);
         }
 
-        List<Long> formerKeysOf(TopicPartition partition) {
+        public List<Long> formerKeysOf(TopicPartition partition) {
             return formerKeys.getOrDefault(partition, List.of());
         }
 
@@ -124,7 +124,7 @@ public final class GroupTable {
      *
      * @param untilMillis when a write by one of them was last found to be the latest
      */
-    record FormerWriters(List<Long> keys, long untilMillis) {
+    public record FormerWriters(List<Long> keys, long untilMillis) {
         static final FormerWriters NONE = new FormerWriters(List.of(), 0);
 
         private FormerWriters followedBy(List<Long> laterKeys, long timeMillis) {
@@ -136,7 +136,7 @@ public final class GroupTable {
     private final long lostAtMillis;
     private final FormerWriters formerWriters;
 
-    GroupTable(Map<String, Row> rows) {
+    public GroupTable(Map<String, Row> rows) {
         this(rows, 0, FormerWriters.NONE);
     }
 
@@ -165,7 +165,7 @@ public final class GroupTable {
         return groups;
     }
 
-    Stream<String> topicsReadBy(String group) {
+    public Stream<String> topicsReadBy(String group) {
         return topicsRead(TableNote.Kind.TOPIC_READ.prefixOf(group)).map(TableNote::topic);
     }
 
@@ -186,7 +186,7 @@ public final class GroupTable {
         return CommitFacts.in(row(group).formerKeysOf(partition));
     }
 
-    Row row(String group) {
+    public Row row(String group) {
         return rows.getOrDefault(group, Row.NONE);
     }
 
@@ -265,19 +265,19 @@ public final class GroupTable {
         return rows.containsKey(group);
     }
 
-    boolean hasDoubts() {
+    public boolean hasDoubts() {
         return lostAtMillis > 0 || formerWriters.untilMillis > 0;
     }
 
-    long lostAtMillis() {
+    public long lostAtMillis() {
         return lostAtMillis;
     }
 
-    FormerWriters formerWriters() {
+    public FormerWriters formerWriters() {
         return formerWriters;
     }
 
-    GroupTable withLossAt(long timeMillis) {
+    public GroupTable withLossAt(long timeMillis) {
         return new GroupTable(rows, timeMillis, formerWriters);
     }
 
@@ -285,7 +285,7 @@ public final class GroupTable {
      * Empty if there is no room, even without the groups that have been idle for 30 days. No other group ever makes way. If nothing
      * changes, it is this very table.
      */
-    Optional<GroupTable> with(String group, Row row) {
+    public Optional<GroupTable> with(String group, Row row) {
         Row before = row(group);
         if (row.bookmarks.equals(before.bookmarks) && row.formerKeys.equals(before.formerKeys)) {
             return Optional.of(this);
@@ -336,7 +336,7 @@ public final class GroupTable {
      *
      * @param timeMillis the certified time of the write
      */
-    GroupTable writtenUnder(List<Long> keys, long timeMillis, long nowMillis) {
+    public GroupTable writtenUnder(List<Long> keys, long timeMillis, long nowMillis) {
         if (keys.isEmpty()) {
             return this;
         }
@@ -356,7 +356,7 @@ public final class GroupTable {
     }
 
     /** {@link #writtenUnder} leaves its counts of saves as they are if it is written at this certified time, or later. */
-    long countsHoldFromMillis() {
+    public long countsHoldFromMillis() {
         return rows.values().stream()
                                 .mapToLong(row -> row.bookmarks.nativeSaves())
                                 .max()
@@ -380,7 +380,7 @@ public final class GroupTable {
     }
 
     /** Its size depends on what differs, and not on what the tables hold. */
-    byte[] changesSince(GroupTable earlier) {
+    public byte[] changesSince(GroupTable earlier) {
         var changed = new TreeSet<>(rows.keySet());
         changed.addAll(earlier.rows.keySet());
         changed.removeIf(group -> Objects.equals(rows.get(group), earlier.rows.get(group)));
@@ -400,7 +400,7 @@ public final class GroupTable {
         return out.toArray();
     }
 
-    GroupTable withChanges(byte[] changes) {
+    public GroupTable withChanges(byte[] changes) {
         return ByteReader.decode(changes, in -> {
             long lostAt = in.u64();
             List<Long> keys = in.repeat(in.u8(), ByteReader::i64);

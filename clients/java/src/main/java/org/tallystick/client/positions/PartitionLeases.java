@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,13 +25,13 @@ import org.tallystick.client.model.TopicPartition;
  * The partitions that one subscriber of a group may read and save, and for how long. It lies between the thread that polls and that of the
  * {@link GroupMembership}. Thread-safe.
  */
-final class PartitionLeases {
+public final class PartitionLeases {
     /** The usual one, from before the write that renews them. The others wait longer, from when they first see that write. */
-    static final Duration LENGTH = Duration.ofSeconds(8);
+    public static final Duration LENGTH = Duration.ofSeconds(8);
 
     /** One spell for which a partition is held. Messages from an earlier one are not handed over. */
-    static final class Lease {
-        final Start start;
+    public static final class Lease {
+        public final Start start;
 
         /** Whether reading has ended. The partition is given back once its last position is saved. */
         private boolean isEnded;
@@ -47,7 +47,7 @@ final class PartitionLeases {
     }
 
     /** Positions that wait to be written. */
-    record Save(List<Position> positions, CompletableFuture<Void> done) {}
+    public record Save(List<Position> positions, CompletableFuture<Void> done) {}
 
     private final NavigableMap<TopicPartition, Lease> leases =
             new TreeMap<>(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
@@ -64,13 +64,13 @@ final class PartitionLeases {
     private long renewedAtMillis;
 
     /** The monotonic clock stands still while the machine is suspended, and the wall clock can be set back. So both must agree. */
-    synchronized boolean areValid() {
+    public synchronized boolean areValid() {
         return isRenewed
                 && System.nanoTime() - renewedAtNanos < length.toNanos()
                 && System.currentTimeMillis() - renewedAtMillis < length.toMillis();
     }
 
-    synchronized void renew(long beganAtNanos, long beganAtMillis, Duration lasting, int fairShare) {
+    public synchronized void renew(long beganAtNanos, long beganAtMillis, Duration lasting, int fairShare) {
         length = lasting;
         isRenewed = true;
         renewedAtNanos = beganAtNanos;
@@ -79,28 +79,28 @@ final class PartitionLeases {
     }
 
     /** Call it before a write that states this length, since that may be logged whatever its outcome. */
-    synchronized void endWithin(Duration stated) {
+    public synchronized void endWithin(Duration stated) {
         length = Collections.min(List.of(length, stated.plusNanos(Math.max(0, System.nanoTime() - renewedAtNanos))));
     }
 
     /** True in the first third of leases that last longer than usual, while the share stays the same and their length will do. */
-    synchronized boolean needNoRenewalFor(int fairShare, Duration wanted) {
+    public synchronized boolean needNoRenewalFor(int fairShare, Duration wanted) {
         return areYoung()
                 && share == fairShare
                 && !wanted.equals(LENGTH)
                 && wanted.dividedBy(2).compareTo(length) < 0;
     }
 
-    synchronized boolean areYoung() {
+    public synchronized boolean areYoung() {
         return areValid() && System.nanoTime() - renewedAtNanos < length.toNanos() / 3;
     }
 
-    synchronized void add(TopicPartition partition, Start start) {
+    public synchronized void add(TopicPartition partition, Start start) {
         leases.put(partition, new Lease(start));
     }
 
     /** Ends those beyond the share, and returns the rest. Call it only when the application has dealt with all that it was given. */
-    synchronized Map<TopicPartition, Lease> toRead() {
+    public synchronized Map<TopicPartition, Lease> toRead() {
         var open = new HashMap<TopicPartition, Lease>();
         leases.forEach((partition, lease) -> {
             lease.isEnded |= open.size() >= share;
@@ -112,26 +112,26 @@ final class PartitionLeases {
     }
 
     /** True if these very leases are valid now. */
-    synchronized boolean cover(Map<TopicPartition, Lease> read) {
+    public synchronized boolean cover(Map<TopicPartition, Lease> read) {
         return areValid() && leases.entrySet().containsAll(read.entrySet());
     }
 
     /** Notes how far the application is about to get under that lease. */
-    synchronized void onGiven(Lease lease, long nextOffset) {
+    public synchronized void onGiven(Lease lease, long nextOffset) {
         lease.firstGiven = Math.min(lease.firstGiven, nextOffset);
         lease.lastGiven = nextOffset;
     }
 
-    synchronized boolean areValidFor(Collection<TopicPartition> partitions) {
+    public synchronized boolean areValidFor(Collection<TopicPartition> partitions) {
         return areValid() && leases.keySet().containsAll(partitions);
     }
 
-    synchronized boolean areJust(Set<TopicPartition> partitions) {
+    public synchronized boolean areJust(Set<TopicPartition> partitions) {
         return leases.keySet().equals(partitions);
     }
 
     /** Gives back those that have ended and are saved, and returns the indexes of the rest. */
-    synchronized BitSet held() {
+    public synchronized BitSet held() {
         leases.entrySet().removeIf(held -> held.getValue().isEnded && !isUnsaved(held.getKey()));
         var indexes = new BitSet();
         leases.keySet().forEach(partition -> indexes.set(partition.partition()));
@@ -146,7 +146,7 @@ final class PartitionLeases {
     }
 
     /** A position counts only under the lease that it was read under. Another subscriber may have held the partition between two. */
-    synchronized CompletableFuture<Void> save(Collection<Position> positions) {
+    public synchronized CompletableFuture<Void> save(Collection<Position> positions) {
         for (Position position : positions) {
             Lease lease = leases.get(position.topicPartition());
             if (lease == null || position.nextOffset() < lease.firstGiven || position.nextOffset() > lease.lastGiven) {
@@ -174,7 +174,7 @@ final class PartitionLeases {
     }
 
     /** The same one again until it is done. Null if nothing waits. */
-    synchronized @Nullable Save nextSave() {
+    public synchronized @Nullable Save nextSave() {
         if (saving == null && !unsaved.isEmpty()) {
             saving = new Save(List.copyOf(unsaved.values()), whenSaved);
             unsaved.clear();
@@ -183,7 +183,7 @@ final class PartitionLeases {
         return saving;
     }
 
-    void onSaved(Save written) {
+    public void onSaved(Save written) {
         synchronized (this) {
             if (written.equals(saving)) {
                 saving = null;
@@ -193,7 +193,7 @@ final class PartitionLeases {
     }
 
     /** Fails all that waits to be saved. */
-    void loseAll(ClientException why) {
+    public void loseAll(ClientException why) {
         var waiting = new ArrayList<CompletableFuture<Void>>();
         synchronized (this) {
             waiting.add(whenSaved);

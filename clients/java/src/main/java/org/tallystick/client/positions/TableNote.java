@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
