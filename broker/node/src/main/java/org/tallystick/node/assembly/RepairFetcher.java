@@ -1,5 +1,6 @@
 package org.tallystick.node.assembly;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class RepairFetcher {
     /** By member, the places of its last query, until its reply has been applied. */
     private final Map<Integer, List<Height>> underWay = new HashMap<>();
 
+    private Set<Height> listedAtLastStep = Set.of();
     private int lastAsked;
     private long queries;
 
@@ -63,7 +65,12 @@ final class RepairFetcher {
         askedNanos
                 .values()
                 .removeIf(asked -> nowNanos - asked > TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS));
-        List<Height> places = store.places();
+        // A place that was asked for since the last step is probably on its way.
+        Set<Height> all = new LinkedHashSet<>(store.places());
+        Set<Height> due = new LinkedHashSet<>(all);
+        underWay.values().forEach(asked -> asked.stream().filter(place -> !listedAtLastStep.contains(place)).forEach(due::remove));
+        listedAtLastStep = all;
+        List<Height> places = List.copyOf(due);
         List<Integer> idle = idlePeers();
         if (!places.isEmpty() && !idle.isEmpty()) {
             ask(idle.getFirst(), shuffled(places), nowNanos);
@@ -75,7 +82,8 @@ final class RepairFetcher {
         var free = new LinkedHashSet<>(store.places());
         underWay.values().forEach(places -> places.forEach(free::remove));
         List<Height> places = shuffled(List.copyOf(free));
-        List<Integer> idle = idlePeers();
+        // One whose reply has yet to be applied is not idle.
+        List<Integer> idle = idlePeers().stream().filter(member -> !underWay.containsKey(member)).toList();
         int share = Math.ceilDiv(places.size(), Math.max(1, idle.size()));
         for (int i = 0; i < idle.size() && i * share < places.size(); i++) {
             ask(idle.get(i), places.subList(i * share, Math.min(places.size(), (i + 1) * share)), nowNanos);

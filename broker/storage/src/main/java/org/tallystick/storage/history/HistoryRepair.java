@@ -138,7 +138,7 @@ public final class HistoryRepair {
         again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
         if (isStored && refillGoesOnUnasked(range)) {
             blocks.damage.merge(new Height(partition, last), last + 1, Math::max);
-        } else {
+        } else if (isStored || !again.isEmpty()) {
             isReadable(partition, last, last + 1);
         }
     }
