@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
-import org.tallystick.client.positions.FirstLevelChoice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,11 +12,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tallystick.client.positions.FirstLevelChoice.OfKey;
 import org.tallystick.client.FirstLevelRegisters.LastValue;
 import org.tallystick.client.FirstLevelRegisters.RegisterOfKeys;
-import org.tallystick.client.positions.GroupTable.Row;
 import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.positions.FirstLevelChoice;
+import org.tallystick.client.positions.FirstLevelChoice.OfKey;
+import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.GroupTable.Row;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.PartitionLeases;
-import org.tallystick.client.positions.GroupAssignment;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.BitSet;
@@ -25,6 +23,8 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupAssignment;
+import org.tallystick.client.positions.PartitionLeases;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 

@@ -1,9 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.TableNote;
-import org.tallystick.client.positions.GroupTable;
-import org.tallystick.client.positions.FirstLevelChoice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,6 +26,10 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.FirstLevelChoice;
+import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.TableNote;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.LeaderSchedule;

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.PartitionLeases;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +22,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.PartitionLeases;
 
 /**
  * Reads a share of one topic's partitions, while the app's other subscribers of the same group read the rest. A partition moves when one

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
-import org.tallystick.client.positions.GroupAssignment;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -10,6 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.GroupAssignment;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;

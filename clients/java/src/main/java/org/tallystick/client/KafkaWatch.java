@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.PartitionLeases;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.positions.PartitionLeases;
 
 /** A native reader's look at the {@link KafkaLease}, for its name and topic. Call it once at a time. */
 final class KafkaWatch {

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.GroupTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +16,8 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.governance.Topic;
 
 /** Works out how far behind groups are, for one survey. It asks once for each topic and each end. Thread-safe. */

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.PartitionLeases;
-import org.tallystick.client.positions.GroupAssignment;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.KafkaWatch.RivalSeen;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.positions.GroupAssignment;
+import org.tallystick.client.positions.PartitionLeases;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /**

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.tallystick.client.Register.Version;
 import org.tallystick.client.TableLayers.Found;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.CopyNotes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +19,8 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.CopyNotes;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /** What a native reader asks the members, and tells its application, before it goes on from a group's positions. It writes nothing. */

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import java.util.function.LongFunction;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable;
 
 /** A subscriber reads the gateway's table first and its group's own later, so a commit and a peer's save can come in between. */
 class CrossedCommitTest {

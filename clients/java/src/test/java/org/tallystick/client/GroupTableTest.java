@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.log.Limits;
 
 class GroupTableTest {

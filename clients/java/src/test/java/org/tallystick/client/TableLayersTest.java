@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.positions.GroupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable;
 
 class TableLayersTest {
     private static final long NOW = 4711;

@@ -1,6 +1,5 @@
 package org.tallystick.node.assembly;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -68,7 +68,10 @@ final class RepairFetcher {
         // A place that was asked for since the last step is probably on its way.
         Set<Height> all = new LinkedHashSet<>(store.places());
         Set<Height> due = new LinkedHashSet<>(all);
-        underWay.values().forEach(asked -> asked.stream().filter(place -> !listedAtLastStep.contains(place)).forEach(due::remove));
+        underWay.values()
+                .forEach(asked -> asked.stream()
+                        .filter(place -> !listedAtLastStep.contains(place))
+                        .forEach(due::remove));
         listedAtLastStep = all;
         List<Height> places = List.copyOf(due);
         List<Integer> idle = idlePeers();
@@ -83,7 +86,9 @@ final class RepairFetcher {
         underWay.values().forEach(places -> places.forEach(free::remove));
         List<Height> places = shuffled(List.copyOf(free));
         // One whose reply has yet to be applied is not idle.
-        List<Integer> idle = idlePeers().stream().filter(member -> !underWay.containsKey(member)).toList();
+        List<Integer> idle = idlePeers().stream()
+                .filter(member -> !underWay.containsKey(member))
+                .toList();
         int share = Math.ceilDiv(places.size(), Math.max(1, idle.size()));
         for (int i = 0; i < idle.size() && i * share < places.size(); i++) {
             ask(idle.get(i), places.subList(i * share, Math.min(places.size(), (i + 1) * share)), nowNanos);

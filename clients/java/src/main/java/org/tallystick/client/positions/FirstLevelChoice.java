@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.tallystick.client.positions.GroupTable.Row;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable.Row;
 
 /**
  * Chooses among the positions that one group had under several of its app's keys at format level 1.

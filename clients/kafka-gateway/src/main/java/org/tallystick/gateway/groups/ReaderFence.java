@@ -11,13 +11,13 @@ import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.tallystick.client.GroupPositions;
-import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps a group's native reader, which saves in another register, from undoing one commit unawares. */

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 

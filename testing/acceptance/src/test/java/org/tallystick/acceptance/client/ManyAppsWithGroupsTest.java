@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.GroupPositions;
-import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
 import org.tallystick.client.Subscriber;
@@ -26,6 +25,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.node.local.LocalExchange;
 
