@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.inspect.SliceVerdict;
+import org.tallystick.consensus.intake.RelaySender;
 import org.tallystick.consensus.intake.RelayWindows;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.knownbugs.KnownBug;
@@ -111,6 +113,26 @@ class UntaggedSlicesTest {
                 .as("logged before the honest slice")
                 .hasSizeLessThan(FLOOD_SLICES / 3);
         assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void howeverManySlicesAreLateShowingThemTakesAFixedShare() {
+        group.createPartitions(2);
+        group.enact(new SetPublisherBudget("topic", 2 * FLOOD_SLICES));
+        int[] shown = {0};
+        group.hosts.forEach(host -> host.sends = message -> !(message instanceof Envelope));
+        home.sends = message -> {
+            // It is asked once for each of the two witnesses.
+            shown[0] += message instanceof Relay relay && relay.isLate() ? relay.submissions().size() : 0;
+            return !(message instanceof Envelope);
+        };
+
+        home.submit(group.firstSlices(0, PARTITION, IntStream.range(0, FLOOD_SLICES), new byte[1]));
+        group.runFor(3_000_000);
+
+        assertThat(shown[0] / 2).isBetween(1, 4 * RelaySender.SHOWN_PER_SECOND + 1);
+        group.hosts.forEach(host -> host.sends = _ -> true);
+        group.runUntil(() -> slicesLoggedAt(home) == FLOOD_SLICES);
     }
 
     /** The leader's own tag is right, so it cannot see that each follower must check every signature. */

@@ -9,12 +9,20 @@ import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.rate.TokenBucket;
 
 /** Gathers the slices bound for each peer, so that they share packets. */
 public final class RelaySender {
     private static final int MESSAGE_BYTES = Limits.MIB;
 
+    /** Each slice that is shown costs every peer a signature check. At this pace all homes together take about 7% of a core there. */
+    public static final int SHOWN_PER_SECOND = 200;
+
     private final Environment env;
+    /** By the member whose apps wrote the slices, so that a liar's cannot use up another's (P6). */
+    private final TokenBucket[] shown;
+
+
     /** Two lists for each member: the ordinary slices, then the late ones. */
     private final List<List<Submission>> waiting;
 
@@ -24,6 +32,7 @@ public final class RelaySender {
 
     public RelaySender(Environment env, Waves waves, LaneQueues lanes) {
         this.env = env;
+        shown = TokenBucket.several(env.seat().size(), 1_000_000 / SHOWN_PER_SECOND, SHOWN_PER_SECOND);
         this.lanes = lanes;
         this.waves = waves;
         waiting = IntStream.range(0, 2 * env.seat().size())
@@ -53,6 +62,11 @@ public final class RelaySender {
     /** The same, for a copy to every member. */
     boolean mayRepeatToAll(long sentAt) {
         return env.since(sentAt) >= 2 * lanes.sharedMicros();
+    }
+
+    /** However many slices are late, showing them takes a fixed share. Half of its burst is kept for those that were never shown. */
+    boolean tryShow(int issuer, boolean isRepeat) {
+        return (!isRepeat || shown[issuer].tokens(env.now()) > SHOWN_PER_SECOND / 2.0) && shown[issuer].trySpend(env.now());
     }
 
     /** Returns when to call again. */
