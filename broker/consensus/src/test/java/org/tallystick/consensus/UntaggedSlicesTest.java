@@ -123,7 +123,9 @@ class UntaggedSlicesTest {
         group.hosts.forEach(host -> host.sends = message -> !(message instanceof Envelope));
         home.sends = message -> {
             // It is asked once for each of the two witnesses.
-            shown[0] += message instanceof Relay relay && relay.isLate() ? relay.submissions().size() : 0;
+            shown[0] += message instanceof Relay relay && relay.isLate()
+                    ? relay.submissions().size()
+                    : 0;
             return !(message instanceof Envelope);
         };
 

@@ -22,7 +22,6 @@ public final class RelaySender {
     /** By the member whose apps wrote the slices, so that a liar's cannot use up another's (P6). */
     private final TokenBucket[] shown;
 
-
     /** Two lists for each member: the ordinary slices, then the late ones. */
     private final List<List<Submission>> waiting;
 
@@ -66,7 +65,8 @@ public final class RelaySender {
 
     /** However many slices are late, showing them takes a fixed share. Half of its burst is kept for those that were never shown. */
     boolean tryShow(int issuer, boolean isRepeat) {
-        return (!isRepeat || shown[issuer].tokens(env.now()) > SHOWN_PER_SECOND / 2.0) && shown[issuer].trySpend(env.now());
+        return (!isRepeat || shown[issuer].tokens(env.now()) > SHOWN_PER_SECOND / 2.0)
+                && shown[issuer].trySpend(env.now());
     }
 
     /** Returns when to call again. */
