@@ -16,6 +16,8 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.governance.Topic;
 
 /** Works out how far behind groups are, for one survey. It asks once for each topic and each end. Thread-safe. */

@@ -13,6 +13,7 @@ import org.tallystick.client.Register.Version;
 import org.tallystick.client.TableLayers.Found;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
