@@ -127,7 +127,10 @@ class DeployGuideTest {
         }
         for (int i = 0; i < members.size(); i++) {
             lastOutput = running.get(i).finish().succeeded().out();
-            if (lastOutput.contains(FINGERPRINT)) {
+            if (lastOutput.startsWith("Proposal ")) {
+                String number = lastOutput.split(" ", 3)[1];
+                MEMBERS.forEach(member -> variablesOf(member).put("NUMBER", number));
+            } else if (lastOutput.contains(FINGERPRINT)) {
                 // Each member signs the fingerprint that another has told it.
                 variablesOf(MEMBERS.get((i + 1) % MEMBERS.size()))
                         .put("FINGERPRINT", lastOutput.split(FINGERPRINT, -1)[1].strip());
@@ -317,7 +320,6 @@ class DeployGuideTest {
     @Order(Integer.MAX_VALUE)
     void aFifthMemberJoinsByItsGuide() throws IOException {
         variablesOf(NEWCOMER).put("FINGERPRINT", variablesOf(VOLUNTEER).get("FINGERPRINT"));
-        MEMBERS.forEach(member -> variablesOf(member).put("NUMBER", GROUPS == 2 ? "2" : "1"));
         for (DeployGuide.Block block : DeployGuide.blocks("members.md")) {
             follow(block);
         }
