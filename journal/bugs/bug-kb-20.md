@@ -11,3 +11,5 @@ In memory, with syncs of 10 ms, 1,000 slices of 1 KB for one leader took 107 ms 
 To count signatures in place of slices would spare most bursts, since the slices of one request share one. That was not tried.
 
 **Test.** `UntaggedSlicesTest#soDoesAFloodWhoseTagsAreWrongForTheFollowers`, marked as expected to fail.
+
+**A second look** is in [the page on turns](../turns-credits-and-first-messages.md#kb-20-stays). It has the one design that remains.
