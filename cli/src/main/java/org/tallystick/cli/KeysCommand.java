@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -10,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
@@ -166,16 +168,38 @@ final class KeysCommand {
         tell(out);
     }
 
-    @Command(description = "Put a key file, a member's secret or a profile under a passphrase, or under another one.")
+    @Command(
+            description =
+                    "Put a key file, a node's folder of keys, a member's secret or a profile under a passphrase, or under another one.")
     void encrypt(
             @Parameters(
                             paramLabel = "FILE",
                             description =
                                     "The new passphrase is typed, or in the file that TALLY_NEW_PASSPHRASE_FILE names.")
-                    Path file) {
-        KeyFile.protect(file, () -> Passphrase.toReplace(file));
+                    Path file)
+            throws IOException {
+        if (Files.isDirectory(file)) {
+            encryptAllIn(file);
+        } else {
+            KeyFile.protect(file, () -> Passphrase.toReplace(file));
+        }
         System.out.println(
                 "Encrypted " + file + ". Earlier copies of it, and the disk's free space, may still hold the keys.");
+    }
+
+    private static void encryptAllIn(Path folder) throws IOException {
+        var files = new TreeSet<Path>();
+        try (DirectoryStream<Path> found = Files.newDirectoryStream(folder, "group-*.key")) {
+            found.forEach(files::add);
+        }
+        if (files.isEmpty()) {
+            throw new CommandException("Nothing was done, because " + folder + " holds no keys of a node's groups.");
+        }
+        // All are opened first, so that a wrong passphrase leaves none of them changed.
+        var keys = new TreeMap<Path, PrivateKeys>();
+        files.forEach(file -> keys.put(file, KeyFile.read(file)));
+        char[] passphrase = Passphrase.toReplace(folder);
+        keys.forEach((file, secret) -> KeyFile.write(file, secret, passphrase));
     }
 
     @Command(

@@ -27,6 +27,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.monitor.ReplicaLoad;
 
 /** What the commands make of the answers of 980 nodes. */
 class ManyNodesTest {
@@ -95,6 +96,16 @@ class ManyNodesTest {
         assertThat(loads.isTelling()).isTrue();
         assertThat(loads.least(2)).containsExactly(3, 4);
         assertThat(new GroupLoads(ROSTER, nodes((_, _) -> rate(3))).isTelling()).isFalse();
+    }
+
+    @Test
+    void twoLiarsCanNeitherMakeAGroupSeemNearlyFullNorHideThatItIs() {
+        var exchange = new ExchangeStatus(
+                ROSTER,
+                nodes((group, member) -> Map.of(ReplicaLoad.PERCENT, (group == 0) == (member < 2) ? 70L : 10L)));
+
+        assertThat(GroupLoads.replicaPercent(exchange.healthOf(0), 2)).isEqualTo(10);
+        assertThat(GroupLoads.replicaPercent(exchange.healthOf(1), 2)).isEqualTo(70);
     }
 
     @Test

@@ -235,6 +235,17 @@ class DeployGuideTest {
     }
 
     @Test
+    void oneCommandEncryptsTheKeysOfAllGroups() throws IOException {
+        String encrypt = """
+                mkdir sealed && cp -rp keys node.json roster.json sealed && cd sealed && echo a-long-passphrase > phrase
+                TALLY_NEW_PASSPHRASE_FILE=phrase tally keys encrypt keys
+                [ -z "$(grep -l Secret keys/*)" ]
+                TALLY_PASSPHRASE_FILE=phrase tally node --check node.json""";
+
+        assertThat(run("port", "node", encrypt).succeeded().out()).contains("port, group " + (GROUPS - 1));
+    }
+
+    @Test
     void theReleaseHoldsAllThatItNeedsAndNoTestCode() throws IOException {
         try (Stream<Path> files = Files.walk(root.resolve("tallystick"))) {
             assertThat(files)
