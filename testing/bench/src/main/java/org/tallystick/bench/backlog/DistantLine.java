@@ -58,7 +58,7 @@ final class DistantLine implements AutoCloseable {
         });
         untilClosed(() -> {
             try (to) {
-                for (Piece next; (next = underWay.take()).bytes.length > 0; ) {
+                for (Piece next = underWay.take(); next.bytes.length > 0; next = underWay.take()) {
                     TimeUnit.NANOSECONDS.sleep(next.dueNanos - System.nanoTime());
                     to.getOutputStream().write(next.bytes);
                 }
