@@ -310,7 +310,7 @@ class AdmissionControllerTest {
         };
         IntStream.range(0, 700).forEach(_ -> tenMillis.run());
         distanceMicros = 150 * MILLIS;
-        var moved = new Sender(node.bank, 78_000, 10 * MILLIS, HEALTHY);
+        var moved = new Sender(node.newApp(0, "moved"), 78_000, 10 * MILLIS, HEALTHY);
         IntStream.range(0, 300).forEach(_ -> tenMillis.run());
 
         assertThat(moved.unanswered() * moved.gapMicros).isLessThan(300L * MILLIS);
