@@ -32,6 +32,11 @@ final class GrowingBlock {
         this.certificate = certificate;
     }
 
+    /** See {@link LogState#prefetch(int, long)}. */
+    long prefetch(int depth) {
+        return depth == 0 ? batchBytes + count : places[Math.min(places.length - 1, count * JournalBlock.FIELDS + 1)];
+    }
+
     boolean hasRoomFor(HeldBatch[] chain) {
         long bytes = batchBytes;
         for (HeldBatch link : chain) {

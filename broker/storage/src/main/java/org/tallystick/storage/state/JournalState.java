@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.StoredCounters;
@@ -67,6 +68,10 @@ final class JournalState {
     private JournalRecord.Starts starts;
     /** The recovery before the last, and any others that were the last to keep some log's head. The latest comes first. */
     private List<RecoveryBases> formerRecoveries;
+
+    /** Keeps the compiler from leaving the reads out. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     JournalState(Roster roster, int blockBytes, StateImage image) {
         this.exchange = roster.exchange();
@@ -201,6 +206,9 @@ final class JournalState {
     private void prove(FrameEntry.Proofs proofs) {
         Leaves leaves = proofs.leaves();
         BitSet indexes = proofs.indexes();
+        if (proofs.phase() == Phase.ATTEST) {
+            prefetch(leaves, indexes);
+        }
         for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
             PartitionState partition = partition(leaves.partitionAt(i));
             var proof = new LockProof(proofs.byIndex(), i);
@@ -218,6 +226,26 @@ final class JournalState {
                 partition.dropSettled();
             }
         }
+    }
+
+    /** Certifying a batch is mostly a wait for one cache miss after another. In short loops over a bundle they overlap. */
+    private void prefetch(Leaves leaves, BitSet indexes) {
+        var found = new PartitionState[indexes.cardinality()];
+        for (int i = indexes.nextSetBit(0), count = 0; i >= 0; i = indexes.nextSetBit(i + 1)) {
+            found[count++] = partition(leaves.partitionAt(i));
+        }
+        long read = 0;
+        var names = new long[found.length];
+        for (int i = 0; i < found.length; i++) {
+            names[i] = found[i].heldPublisherName();
+            read += found[i].log.prefetch();
+        }
+        for (int depth = 0; depth < LogSummary.PREFETCH_DEPTHS; depth++) {
+            for (int i = 0; i < found.length; i++) {
+                read += found[i].log.prefetch(depth, names[i]);
+            }
+        }
+        prefetched += read;
     }
 
     private void certify(PartitionState partition, BatchNote batch) {

@@ -15,6 +15,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -138,6 +139,22 @@ final class LogState {
 
     SequenceTable sequences() {
         return sequences;
+    }
+
+    /** Only brings this object into the processor's cache. The result means nothing. */
+    long prefetch() {
+        return skippedTo + hashA + (growing == null ? 0 : 1);
+    }
+
+    /** The same, for what a batch of that app changes, as far as it lies so many references away. */
+    long prefetch(int depth, long name) {
+        return summary.prefetch(depth)
+                + (growing == null ? 0 : growing.prefetch(depth))
+                + switch (depth) {
+                    case 0 -> sequences.size();
+                    case 1 -> sequences.rowsHeldFor(RowKey.memberIn(name));
+                    default -> sequences.prefetch(name);
+                };
     }
 
     /** Notes where a certified chain lies. Each of its batches must then be appended. */

@@ -75,6 +75,13 @@ final class PartitionState {
         }
     }
 
+    /** Of the first slice in its highest held batch, or 0. It is a guess at the row that the next certificate will move. */
+    long heldPublisherName() {
+        return held == null || held.note.sliceCount() == 0
+                ? 0
+                : held.note.rowKeyOf(0).name();
+    }
+
     void release(Digest hash) {
         keepHeld(other -> !other.note.hash().equals(hash));
     }
