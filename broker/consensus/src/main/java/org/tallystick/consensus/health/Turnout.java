@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -24,11 +25,19 @@ public final class Turnout {
     private static final int LOOKS = 3;
 
     private static final class OfMember {
+        /** What it has announced for partitions that had batches here by then. */
+        LongsByPartition heights = new LongsByPartition(0);
+
         /**
-         * What it has announced, by partition. It may be ahead, even in partitions that are not known here yet. So a liar chooses the keys,
-         * and could make a table that probes linearly take seconds over one heartbeat (P8).
+         * And for the others, which need not even be known here yet. So a liar chooses the keys, and could make a table that probes
+         * linearly take seconds over one heartbeat (P8).
          */
-        Map<Integer, Long> heights = new HashMap<>();
+        Map<Integer, Long> earlyHeights = new HashMap<>();
+
+        long heightOf(int partition) {
+            long height = heights.get(partition);
+            return height > 0 ? height : earlyHeights.getOrDefault(partition, 0L);
+        }
 
         /** This replica's heights at an earlier look, of which the peer has reached the first so many. */
         List<Height> target = List.of();
@@ -75,13 +84,18 @@ public final class Turnout {
         OfMember record = records.get(member);
         if (heartbeat.survey() != null) {
             // A survey lists all that it has. To clear the old table would cost its largest size each time.
-            record.heights = new HashMap<>();
+            record.heights = new LongsByPartition(0);
+            record.earlyHeights = new HashMap<>();
         }
-        Map<Integer, Long> heights = record.heights;
+        Map<Integer, Long> early = record.earlyHeights;
         for (Height height : heartbeat.heights()) {
-            if (height.height() > 0
-                    && (heights.size() <= Catalog.MAX_HOSTED_PER_GROUP || heights.containsKey(height.partition()))) {
-                heights.put(height.partition(), height.height());
+            if (height.height() == 0) {
+                continue;
+            }
+            if (certified.get(height.partition()) > 0) {
+                record.heights.put(height.partition(), height.height());
+            } else if (early.size() <= Catalog.MAX_HOSTED_PER_GROUP || early.containsKey(height.partition())) {
+                early.put(height.partition(), height.height());
             }
         }
         mayHaveMoved |= !heartbeat.heights().isEmpty();
@@ -137,7 +151,7 @@ public final class Turnout {
     private boolean hasReachedItsTarget(OfMember peer) {
         for (; peer.reached < peer.target.size(); peer.reached++) {
             Height own = peer.target.get(peer.reached);
-            if (peer.heights.getOrDefault(own.partition(), 0L) < own.height() && !catalog.isLost(own.partition())) {
+            if (peer.heightOf(own.partition()) < own.height() && !catalog.isLost(own.partition())) {
                 return false;
             }
         }
