@@ -15,8 +15,8 @@ import org.tallystick.ledger.log.Limits;
 final class SendQueue {
     static final int NONE = -1;
 
-    /** Beyond this in one turn, frames get memory of their own. */
-    private static final int FULL_BYTES = 512 * Limits.KIB;
+    /** What a turn has encoded leaves early once there is so much, while it is still in the processor's cache. */
+    private static final int FULL_BYTES = 256 * Limits.KIB;
 
     private static final int MAX_KEPT_BYTES = 4 * Limits.MIB;
 
@@ -42,10 +42,13 @@ final class SendQueue {
 
     /** The frame lies in a buffer that is used again, so {@link #add} it at once or not at all. */
     WireFrame encode(Encodable message) {
+        if (encoded.size() >= FULL_BYTES) {
+            flush();
+        }
         if (size == 0) {
             encoded.clear();
         }
-        return encoded.size() < FULL_BYTES ? WireFrame.borrowing(encoded, message) : WireFrame.of(message);
+        return WireFrame.borrowing(encoded, message);
     }
 
     void add(FrameWriter writer, WireFrame frame) {
