@@ -1,7 +1,9 @@
 package org.tallystick.ledger.crypto;
 
+import java.util.AbstractList;
 import java.util.List;
-import org.tallystick.ledger.codec.ByteReader;
+import java.util.Objects;
+import java.util.RandomAccess;
 import org.tallystick.ledger.codec.Encodable;
 
 /** An RFC 6962 tree with at least one leaf. A root does not fix the size, so sign or hash the size beside it. */
@@ -97,6 +99,9 @@ public final class MerkleTree {
     }
 
     public static Digest rootOf(List<Digest> leafHashes) {
+        if (leafHashes instanceof MerkleTree.LeafHashes known) {
+            return known.root();
+        }
         return leafHashes.size() == 1 ? leafHashes.get(0) : new MerkleTree(leafHashes).root();
     }
 
@@ -114,7 +119,24 @@ public final class MerkleTree {
     }
 
     public List<Digest> leafHashes() {
-        return new ByteReader(nodes).repeat(size, Digest::read);
+        return new LeafHashes();
+    }
+
+    /** It spares {@link #rootOf} the hashing. */
+    private final class LeafHashes extends AbstractList<Digest> implements RandomAccess {
+        @Override
+        public Digest get(int index) {
+            return Digest.at(nodes, Objects.checkIndex(index, size) * Digest.BYTES);
+        }
+
+        @Override
+        public int size() {
+            return size;
+        }
+
+        Digest root() {
+            return MerkleTree.this.root();
+        }
     }
 
     public Digest root() {

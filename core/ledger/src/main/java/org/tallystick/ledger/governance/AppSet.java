@@ -24,6 +24,12 @@ public final class AppSet implements Encodable {
     public static final AppSet EVERYONE = of(ALL);
     public static final AppSet NOBODY = of();
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record LastRead(byte[] bytes, AppSet set) {}
+
+    /** Topics and their grants mostly repeat one list. Shared without a lock: it is immutable, and a lost one is only read again. */
+    private static @Nullable LastRead lastRead;
+
     /**
      * The sorted entries, with commas between. Every replayer keeps every proposal for ever, so a list must take little more
      * memory than it does in the log, and showing it must copy nothing.
@@ -113,6 +119,19 @@ public final class AppSet implements Encodable {
     }
 
     public static AppSet read(ByteReader in) {
+        LastRead last = lastRead;
+        if (last != null && in.skipIfNext(last.bytes)) {
+            return last.set;
+        }
+        int start = in.position();
+        AppSet read = decode(in);
+        if (!read.isEveryone && read.ends.length > 0) {
+            lastRead = new LastRead(in.copyFrom(start), read);
+        }
+        return read;
+    }
+
+    private static AppSet decode(ByteReader in) {
         List<String> entries = in.list(MAX_ENTRIES, entry -> entry.string(2 * Names.MAX_LENGTH + 1));
         AppSet appSet = of(entries);
         MalformedException.require(appSet.entries().equals(entries), "a list of apps must be sorted, without repeats");
