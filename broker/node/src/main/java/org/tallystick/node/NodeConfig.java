@@ -80,7 +80,9 @@ public record NodeConfig(
         private static final int MAX = 256;
 
         public static Threads forCores(int cores) {
-            return new Threads(Math.clamp(cores / 4, 1, 8), Math.clamp(cores / 4, 1, 6), Math.clamp(cores / 4, 2, 4));
+            // Clients take a third of a full node's time, and peers' messages a sixth.
+            return new Threads(
+                    Math.clamp((cores + 1) / 3, 1, 8), Math.clamp((cores + 2) / 4, 1, 6), Math.clamp(cores / 4, 2, 4));
         }
 
         private Threads overriddenBy(JsonSection in) {

@@ -3,6 +3,7 @@ package org.tallystick.bench.thin;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.node.Preflight;
 import picocli.CommandLine.Option;
 
 /** The shape of a run. The usual traffic is that of {@code workloads/peak.yaml}, with as many connections at each node. */
@@ -122,7 +123,7 @@ final class ThinOptions {
     }
 
     int groups() {
-        return groups == null ? Math.max(1, Math.round((isAlone() ? aloneCores : cores) / 4f)) : groups;
+        return groups == null ? Preflight.groupsFor(isAlone() ? aloneCores : cores, Long.MAX_VALUE) : groups;
     }
 
     int publishers() {
