@@ -1,8 +1,5 @@
 package org.tallystick.faults;
 
-import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.crypto.Sha256;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
