@@ -136,9 +136,15 @@ public final class ThinBench implements Callable<Integer> {
                 delays.getValueAtPercentile(99) / 1e3,
                 ThinStep.median(p99s, micros -> micros / 1e3),
                 (ownCpuMillis() - loadMillis) / 1e3 / seconds,
-                lossesSinceTheLastStep(counts),
+                lossesSinceTheLastStep(counts) + shortfall(delays.getTotalCount(), acknowledged),
                 threads,
                 nodes.stagesSince(beganMillis - 500));
+    }
+
+    /** A delivery that never comes has no delay, so the line must say so. With one member alone it is not known how many are due. */
+    private String shortfall(long delivered, long acknowledged) {
+        double due = (double) options.fanOut() * acknowledged;
+        return options.isAlone() || delivered >= 0.97 * due ? "" : " delivered=" + (int) (100 * delivered / due) + "%";
     }
 
     private static String lossesSinceTheLastStep(List<ThinCounts> counts) {

@@ -32,6 +32,7 @@ final class ThinLink implements ConnectionHandler {
     private static final int REFUSED = 3;
     private static final int DELIVER = 6;
     private static final int PROOFS = 23;
+    private static final int FROM_THE_DISK = 25;
     private static final int DELIVERED_PART = 1;
 
     /** Where a batch's header has the number of its slices. */
@@ -94,6 +95,11 @@ final class ThinLink implements ConnectionHandler {
             case LOGGED -> onLogged(in, nowNanos);
             case DELIVER -> onDelivered(in, nowNanos);
             case PROOFS -> onProofs(in, nowNanos);
+            case FROM_THE_DISK -> {
+                // Only a subscriber that has fallen behind gets these, and its delays must not go uncounted.
+                var late = (ToClient.Deliver) ByteReader.decode(frame, ToClient::read);
+                onDelivered(new ByteReader(late.range().encode()), nowNanos);
+            }
             case REFUSED -> {
                 var refused = (ToClient.Refused) ByteReader.decode(frame, ToClient::read);
                 counts.refused.increment();

@@ -19,7 +19,7 @@ import org.tallystick.node.stages.StageTimes;
  *
  * @param middleP99Millis the median of the seconds' p99s
  * @param members each one's threads, in cores
- * @param losses empty unless a slice was refused or a connection closed
+ * @param losses empty unless a slice was refused, a connection closed, or deliveries are missing
  */
 record ThinStep(
         int offered,
