@@ -693,3 +693,71 @@ tests:
       - {series: 'tallystick_clock_seconds{member="a",group="0"}', values: 1+60x60}
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickClockWrong, exp_alerts: []}
+
+  - name: TallystickGatewayDown fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallystick-gateway",instance="g"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGatewayDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tallystick-gateway, instance: g}
+            exp_annotations: {summary: "The gateway at g does not answer.", runbook: "docs/guides/operations.md#tallystickgatewaydown"}
+  - name: TallystickGatewayDown stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallystick-gateway",instance="g"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGatewayDown, exp_alerts: []}
+
+  - name: TallystickGatewayServesNobody fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_claim_held{app="a/b",instance="g"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGatewayServesNobody
+        exp_alerts:
+          - exp_labels: {severity: critical, app: a/b}
+            exp_annotations: {summary: "No gateway holds the claim to a/b.", runbook: "docs/guides/operations.md#tallystickgatewayservesnobody"}
+  - name: TallystickGatewayServesNobody stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_claim_held{app="a/b",instance="g"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGatewayServesNobody, exp_alerts: []}
+
+  - name: TallystickGatewayRefusesBatches fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_batches_total{app="a/b",error="REQUEST_TIMED_OUT"}', values: 0+60x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGatewayRefusesBatches
+        exp_alerts:
+          - exp_labels: {severity: warning, app: a/b}
+            exp_annotations: {summary: "Over 5% of the batches of a/b fail at the gateway.", runbook: "docs/guides/operations.md#tallystickgatewayrefusesbatches"}
+  - name: TallystickGatewayRefusesBatches stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_batches_total{app="a/b",error="REQUEST_TIMED_OUT"}', values: 7x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGatewayRefusesBatches, exp_alerts: []}
+
+  - name: TallystickConsumerFallingBehind fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_lag_records{app="a/b",group="desk"}', values: 2000+100x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickConsumerFallingBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, app: a/b, group: desk}
+            exp_annotations: {summary: "The group desk of a/b is falling behind.", runbook: "docs/guides/operations.md#tallystickconsumerfallingbehind"}
+  - name: TallystickConsumerFallingBehind stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_gateway_lag_records{app="a/b",group="desk"}', values: 90000-100x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickConsumerFallingBehind, exp_alerts: []}

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one member's nodes, which must be scraped as job "tallystick".
+# Prometheus alert rules for one member's nodes, which must be scraped as job "tallystick", and for its gateways, as "tallystick-gateway".
 # Each has an entry in docs/guides/operations.md, and cases in alerts.test.yml.
 groups:
   - name: tallystick
@@ -265,3 +265,35 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.member }} differs from that of Prometheus."
           runbook: docs/guides/operations.md#tallystickclockwrong
+
+      - alert: TallystickGatewayDown
+        expr: up{job="tallystick-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} does not answer."
+          runbook: docs/guides/operations.md#tallystickgatewaydown
+
+      - alert: TallystickGatewayServesNobody
+        expr: max by (app) (tallystick_gateway_claim_held) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway holds the claim to {{ $labels.app }}."
+          runbook: docs/guides/operations.md#tallystickgatewayservesnobody
+
+      - alert: TallystickGatewayRefusesBatches
+        expr: sum by (app) (rate(tallystick_gateway_batches_total{error!="NONE"}[5m])) > 0.05 * sum by (app) (rate(tallystick_gateway_batches_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of the batches of {{ $labels.app }} fail at the gateway."
+          runbook: docs/guides/operations.md#tallystickgatewayrefusesbatches
+
+      - alert: TallystickConsumerFallingBehind
+        expr: min_over_time(tallystick_gateway_lag_records[10m]) > 1000 and delta(tallystick_gateway_lag_records[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group {{ $labels.group }} of {{ $labels.app }} is falling behind."
+          runbook: docs/guides/operations.md#tallystickconsumerfallingbehind

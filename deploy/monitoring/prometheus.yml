@@ -7,3 +7,7 @@ scrape_configs:
   - job_name: tallystick
     static_configs:
       - targets: ["127.0.0.1:7300"]
+  # One target for each of your Kafka gateways: its --http, such as "127.0.0.1:9192".
+  - job_name: tallystick-gateway
+    static_configs:
+      - targets: []

@@ -14,6 +14,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.LoginPolicy;
+import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.gateway.wire.Users;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.http.HttpPort;
@@ -45,8 +46,8 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Option(
             names = "--advertise",
-            paramLabel = "HOST",
-            description = "The name by which clients reach it. Default: that of --host.")
+            paramLabel = "HOST[:PORT]",
+            description = "How clients reach it, such as through a mapped port. Default: --host and --port.")
     private @Nullable String advertised;
 
     // Off by default. It lets Kafka clients on other machines in, each as its own app. It is off because it needs a
@@ -116,24 +117,26 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
-        String own = (advertised == null ? host : advertised) + ":" + port;
-        if (!cluster.isEmpty() && !cluster.contains(own)) {
-            throw new CommandException("--cluster must list this gateway too, as clients reach it: " + own + ".");
-        }
         Address monitored = http == null ? null : Address.parse(http);
-        var gateway = Gateway.unlessServedElsewhere(new GatewayOptions(
-                listen,
-                advertised == null ? host : advertised,
-                loginPolicy(),
-                producerIdle,
-                topics.policy(users != null),
-                cluster.stream().map(Address::parse).toList()));
+        var gateway = Gateway.unlessServedElsewhere(optionsFor(listen));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         if (monitored != null) {
             new HttpPort(monitored, routesOf(gateway)).start();
         }
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         throw gateway.stopped().join();
+    }
+
+    private GatewayOptions optionsFor(InetSocketAddress listen) throws IOException {
+        LoginPolicy logins = loginPolicy();
+        TopicPolicy policy = topics.policy(users != null);
+        List<Address> all = cluster.stream().map(Address::parse).toList();
+        try {
+            return new GatewayOptions(
+                    listen, advertised == null ? host : advertised, logins, producerIdle, policy, all);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(e.getMessage() + ". See --cluster and --advertise.");
+        }
     }
 
     private static HttpRoutes routesOf(Gateway gateway) {

@@ -23,6 +23,7 @@ import org.tallystick.storage.device.FolderLock;
 import org.tallystick.storage.device.OverlayDisk;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.transport.FileLimit;
 
 /** Checks a configuration against this machine, without touching the node's ports or data. */
 public final class Preflight {
@@ -153,7 +154,7 @@ public final class Preflight {
     /** @throws ConfigException if others could make this process run out of heap or of files */
     static void requireResources(NodeConfig config, int groups) {
         requireHeap(config, groups, Runtime.getRuntime().maxMemory());
-        OpenFiles.requireEnough(OpenFiles.limit(), config.seat().size(), groups);
+        OpenFiles.requireEnough(FileLimit.ofThisProcess(), config.seat().size(), groups);
     }
 
     /** A group whose nodes all have one host is one party's, so nobody in it has a rival to fear. */

@@ -6,11 +6,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.node.assembly.Platform;
-import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.monitor.NodePorts;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
+import org.tallystick.transport.FileLimit;
 import org.tallystick.transport.Transport;
 
 /**
@@ -92,7 +92,7 @@ final class SharedParts implements AutoCloseable {
     }
 
     long filesOfAGroup() {
-        return OpenFiles.limit() / groups;
+        return FileLimit.ofThisProcess() / groups;
     }
 
     @Override

@@ -20,7 +20,6 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KafkaListener;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.ServedElsewhereException;
-import org.tallystick.ledger.roster.Address;
 
 /** A running gateway. It writes nothing to its own disk: all that must outlive it is in the exchange. */
 public final class Gateway implements AutoCloseable {
@@ -55,7 +54,7 @@ public final class Gateway implements AutoCloseable {
         this.apps = new ServedApps(
                 options,
                 new ServedApps.Surroundings(
-                        new Address(options.advertisedHost(), listener.port()),
+                        options.advertisedAt(listener.port()),
                         options.listen().getHostString() + ":" + listener.port() + " on " + hostName(),
                         profile -> runtime.connect(profile, ClientOptions.DEFAULT),
                         listener::nextThread,

@@ -11,13 +11,13 @@ import org.tallystick.ledger.roster.Address;
 /**
  * How a gateway runs.
  *
- * @param advertisedHost the name by which its clients reach it, which they are told after they first connect
+ * @param advertised how its clients reach it, which they are told after they first connect: a host, with a port if that is not the one that it listens on
  * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
  * @param cluster the advertised addresses of all the gateways that serve its apps together, or none if it runs alone
  */
 public record GatewayOptions(
         InetSocketAddress listen,
-        String advertisedHost,
+        String advertised,
         LoginPolicy loginPolicy,
         Duration producerIdle,
         TopicPolicy topics,
@@ -36,13 +36,30 @@ public record GatewayOptions(
         if (producerIdle.compareTo(MIN_PRODUCER_IDLE) < 0 || producerIdle.compareTo(MAX_PRODUCER_IDLE) > 0) {
             throw new IllegalArgumentException("Producers can be remembered for 1 to 1,500 seconds");
         }
-        cluster = List.copyOf(cluster);
-        if (!cluster.isEmpty()
-                && cluster.stream()
-                        .noneMatch(one -> one.host().equals(advertisedHost) && one.port() == listen.getPort())) {
-            throw new IllegalArgumentException("The cluster must list this gateway as clients reach it, "
-                    + advertisedHost + ":" + listen.getPort());
+        cluster = cluster.stream()
+                .map(one -> new Address(inBrackets(one.host()), one.port()))
+                .toList();
+        // Any port will do to check the rest, since one that the system picks can be in no cluster.
+        Address own = addressOf(advertised, listen.getPort() == 0 ? 0xffff : listen.getPort());
+        if (!cluster.isEmpty() && !cluster.contains(own)) {
+            throw new IllegalArgumentException("The cluster must list this gateway too, as clients reach it: " + own);
         }
+    }
+
+    Address advertisedAt(int boundPort) {
+        return addressOf(advertised, boundPort);
+    }
+
+    /** An IPv6 address has a port only after its brackets. */
+    private static Address addressOf(String text, int usualPort) {
+        boolean hasPort = text.startsWith("[")
+                ? !text.endsWith("]")
+                : text.chars().filter(c -> c == ':').count() == 1;
+        return hasPort ? Address.parse(text) : new Address(inBrackets(text), usualPort);
+    }
+
+    private static String inBrackets(String host) {
+        return host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
     }
 
     /** For a local exchange: without TLS or passwords, with all common topics, and with topics made on first use. Port 0 takes any that is free. */

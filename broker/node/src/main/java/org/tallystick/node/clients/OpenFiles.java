@@ -1,7 +1,5 @@
 package org.tallystick.node.clients;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
@@ -16,13 +14,6 @@ public final class OpenFiles {
     private static final int RESERVED = 1500;
 
     private OpenFiles() {}
-
-    /** How many files this process may open. */
-    public static long limit() {
-        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : Integer.MAX_VALUE;
-    }
 
     /** How many files a node may need before it has any client. */
     public static long besidesClients(int members) {

@@ -20,6 +20,7 @@ import org.tallystick.node.ColdConfig;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.Preflight;
 import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.transport.FileLimit;
 
 /** Runs every check on one node's machine, for all its groups. It changes nothing, and is safe while the node runs. */
 public final class Doctor {
@@ -100,7 +101,7 @@ public final class Doctor {
         }
         findings.add(openFiles(
                 running.isPresent() ? "The node" : "A node started from this shell",
-                running.map(RunningNode::openFileLimit).orElseGet(OpenFiles::limit),
+                running.map(RunningNode::openFileLimit).orElseGet(FileLimit::ofThisProcess),
                 groups.size() * config.maxClients(),
                 groups.size() * OpenFiles.besidesClients(config.seat().size())));
         return findings;

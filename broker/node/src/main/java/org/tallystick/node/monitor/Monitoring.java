@@ -9,10 +9,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
-import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import org.tallystick.node.work.Meters;
+import org.tallystick.transport.FileLimit;
 
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/guides/operations.md describes them. */
 public final class Monitoring {
@@ -72,7 +72,7 @@ public final class Monitoring {
                 .put(
                         "replicaPercent",
                         Math.round(meters.get(ReplicaLoad.PERCENT).gauge().value()))
-                .put("openFileLimit", OpenFiles.limit());
+                .put("openFileLimit", FileLimit.ofThisProcess());
         return Response.of(problem.isEmpty() ? 200 : 503, "application/json", body + "\n");
     }
 

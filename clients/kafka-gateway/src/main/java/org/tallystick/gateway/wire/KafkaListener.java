@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.transport.FileLimit;
 
 /** The port that Kafka clients connect to. */
 public final class KafkaListener implements AutoCloseable {
@@ -28,7 +29,7 @@ public final class KafkaListener implements AutoCloseable {
 
     private final EventLoopGroup threads;
     private final PasswordChecks passwordChecks = new PasswordChecks();
-    private final UserShares shares = new UserShares();
+    private final UserShares shares = new UserShares(FileLimit.ofThisProcess());
     private final @Nullable LoginFiles loginFiles;
     private final Channel port;
     private volatile RequestHandler.@Nullable Source sessions;

@@ -27,7 +27,14 @@ final class UserShares {
 
     private final UnauthenticatedSockets<Channel> unauthenticatedSockets = new UnauthenticatedSockets<>();
     private final Map<String, User> users = new HashMap<>();
-    private int freeConnections = MAX_CONNECTIONS;
+    private final int mostStrangers;
+    private int freeConnections;
+
+    /** Strangers get at most an eighth of the process's files, and users a half. The rest is for the links to the nodes, and the files of logins. */
+    UserShares(long openFiles) {
+        mostStrangers = Math.clamp(openFiles / 8, 1, MAX_STRANGERS);
+        freeConnections = Math.clamp(openFiles / 2, 1, MAX_CONNECTIONS);
+    }
 
     long freeBytes() {
         return freeBytes.get();
@@ -37,7 +44,7 @@ final class UserShares {
     synchronized void addStranger(Channel channel) {
         unauthenticatedSockets.add(SourceAddress.of((InetSocketAddress) channel.remoteAddress()), false, channel);
         channel.closeFuture().addListener(_ -> removeStranger(channel));
-        if (unauthenticatedSockets.all().size() > MAX_STRANGERS) {
+        if (unauthenticatedSockets.all().size() > mostStrangers) {
             unauthenticatedSockets.evict().close();
         }
     }

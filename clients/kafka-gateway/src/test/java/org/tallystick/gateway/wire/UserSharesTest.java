@@ -14,7 +14,7 @@ import org.tallystick.config.ClientProfile;
 
 /** Thousands of real logins would take minutes, so these connections skip the password. */
 class UserSharesTest implements RequestHandler.Source {
-    private final UserShares shares = new UserShares();
+    private final UserShares shares = new UserShares(65_536);
 
     private List<Channel> connect(String user, int count) {
         var loginPolicy = new LoginPolicy.ByPassword(Path.of(""), Path.of(""), new Users(Path.of("")));

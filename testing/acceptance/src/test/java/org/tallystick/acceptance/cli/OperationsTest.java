@@ -90,6 +90,8 @@ class OperationsTest {
         for (Path file : List.of(Prometheus.SHIPPED.resolve("alerts.yml"), dashboard)) {
             names.addAll(AlertRulesTest.find(file, "\\b((?:tallystick|process|jvm)_\\w+)"));
         }
+        // GatewayMonitoringTest looks for those.
+        names.removeIf(name -> name.startsWith("tallystick_gateway_"));
         assertThat(names)
                 .hasSizeGreaterThan(30)
                 .allSatisfy(name -> assertThat(prometheus.query(name)).as(name).isNotEmpty());
