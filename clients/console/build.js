@@ -7,10 +7,11 @@ import { buildSync } from "esbuild";
 
 process.chdir(import.meta.dirname);
 const FOLDER = "../../broker/node/src/main/resources/org/tallystick/node/console/";
-const NOBLE = [
+const OF_THE_VERIFIER = [
   "../verifier-js/node_modules/@noble/ciphers",
   "../verifier-js/node_modules/@noble/curves",
   "../verifier-js/node_modules/@noble/hashes",
+  "../verifier-js/node_modules/fzstd",
 ];
 
 const read = (file) => readFileSync(file, "utf8");
@@ -27,7 +28,7 @@ function bundle(entry, libraries = []) {
 
 /** One file, whose policy lets it run its own script and reach nothing at all. */
 function verifierPage() {
-  const script = bundle("src/standalone.tsx", ["node_modules/preact", ...NOBLE]);
+  const script = bundle("src/standalone.tsx", ["node_modules/preact", ...OF_THE_VERIFIER]);
   const style = bundle("src/base.css");
   const parts = { SCRIPT: `<script>${script}</script>`, STYLE: `<style>${style}</style>` };
   const hashes = { SCRIPT_HASH: sha256(script), STYLE_HASH: sha256(style) };
@@ -39,7 +40,7 @@ function verifierPage() {
 
 const files = {
   "index.html": read("src/index.html"),
-  "console.js": bundle("src/main.tsx", ["node_modules/preact", "node_modules/uplot", ...NOBLE]),
+  "console.js": bundle("src/main.tsx", ["node_modules/preact", "node_modules/uplot", ...OF_THE_VERIFIER]),
   "console.css": bundle("src/console.css"),
   "verifier.html": verifierPage(),
 };

@@ -83,6 +83,11 @@ function Console({ live, error }: { live: Live; error?: string }) {
         {error && <p class="notice bad">{error} What you see is the last that it said.</p>}
         {!error && <HealthNotice live={live} />}
         {!error && governance.error && <p class="notice warn">Cannot read the governance log. {governance.error}</p>}
+        {!TABS.includes(currentTab) && (
+          <p class="notice">
+            There is no such page. Go to the <a href="#/overview">overview</a>.
+          </p>
+        )}
         {page === "overview" && <OverviewPage live={live} topics={topics} />}
         {page === "nodes" && <OwnNodes live={live} />}
         {page === "stages" && <Stages live={live} topics={topics} />}

@@ -2,7 +2,7 @@
 
 import { bytes, count } from "./format.js";
 
-const MOST_BYTES_SHOWN = 4096;
+export const MOST_BYTES_SHOWN = 4096;
 
 /** Controls, direction overrides, joiners and the like, and piles of accents that would spill over other lines. */
 const DECEPTIVE = /[\p{C}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]|(?<=\p{M}{2})\p{M}/gu;
@@ -13,7 +13,7 @@ export function visible(text: string): string {
 
 const codeOf = (character: string) => character.codePointAt(0)!.toString(16).toUpperCase().padStart(4, "0");
 
-function asText(value: Uint8Array, isCut: boolean): string {
+export function asText(value: Uint8Array, isCut: boolean): string {
   try {
     // A cut may fall inside a character, which is no error while streaming.
     return visible(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(value, { stream: isCut }));

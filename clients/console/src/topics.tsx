@@ -1,10 +1,11 @@
 import { useState } from "preact/hooks";
-import { partitionId, placeIn, type Topic } from "./api.js";
+import { partitionId, placeIn, type Topic, usePolled } from "./api.js";
 import { bytes, colourOf, count, duration, whole } from "./format.js";
 import { Band, cellsOf } from "./leader-map.js";
 import type { Live } from "./live.js";
 
 const MOST_ROWS = 200;
+const COUNT_POLL_MILLIS = 3000;
 const UNLIMITED = 2 ** 60;
 
 function retentionOf({ retentionMillis, retentionBytes, leastMillis }: Topic): string {
@@ -16,7 +17,7 @@ function retentionOf({ retentionMillis, retentionBytes, leastMillis }: Topic): s
 
 function TopicTable({ topics }: { topics: Topic[] }) {
   return (
-    <table>
+    <table class="topics">
       <thead>
         <tr>
           <th>Topic</th>
@@ -50,7 +51,7 @@ function TopicTable({ topics }: { topics: Topic[] }) {
 
 export function Topics({ topics }: { topics: Topic[] }) {
   const [search, setSearch] = useState("");
-  const found = topics.filter((topic) => topic.name.toLowerCase().includes(search.toLowerCase()));
+  const found = topics.filter((topic) => topic.name.toLowerCase().includes(search.trim().toLowerCase()));
   return (
     <section class="card">
       <h2 class="with-legend">
@@ -58,6 +59,7 @@ export function Topics({ topics }: { topics: Topic[] }) {
         <input type="search" placeholder="Find a topic" onInput={(event) => setSearch(event.currentTarget.value)} />
       </h2>
       <TopicTable topics={found.slice(0, MOST_ROWS)} />
+      {found.length === 0 && topics.length > 0 && <p class="faint">No topic has that in its name.</p>}
       {found.length > MOST_ROWS && (
         <p class="faint">And {whole(found.length - MOST_ROWS)} more. Search to find them.</p>
       )}
@@ -66,6 +68,36 @@ export function Topics({ topics }: { topics: Topic[] }) {
           To make one: <code>./tally topic create NAME --partitions 12</code>
         </p>
       )}
+    </section>
+  );
+}
+
+/** Of the partitions in this group. */
+function Counts({ topic, hosted }: { topic: Topic; hosted: number[] }) {
+  const path = `console/counts?partition=${partitionId(topic, 0)}`;
+  const { value: counts, error } = usePolled<Record<number, number>>(path, COUNT_POLL_MILLIS);
+  if (!counts) return error ? <p class="notice warn">{error}</p> : null;
+  const held = hosted.filter((partition) => counts[partition]);
+  const isAll = hosted.every((partition) => partition in counts);
+  return (
+    <section class="card counts">
+      <h2>
+        {!isAll && "At least "}
+        {count(
+          held.reduce((sum, partition) => sum + counts[partition]!, 0),
+          "message",
+        )}{" "}
+        kept, in {whole(held.length)} of {count(hosted.length, "partition")}
+      </h2>
+      <div class="legend">
+        {held.slice(0, MOST_ROWS).map((partition) => (
+          <span>
+            <a href={`#/partition/${partition}`}>Partition {placeIn(topic, partition)!.index}</a>:{" "}
+            <b>{whole(counts[partition]!)}</b>
+          </span>
+        ))}
+        {held.length > MOST_ROWS && <span>and {whole(held.length - MOST_ROWS)} more</span>}
+      </div>
     </section>
   );
 }
@@ -84,6 +116,7 @@ export function TopicView({ live, topics, name }: { live: Live; topics: Topic[];
       <section class="card">
         <TopicTable topics={[topic]} />
       </section>
+      {topic.mayRead && <Counts topic={topic} hosted={cells.map(({ partition }) => partition).sort((a, b) => a - b)} />}
       <section class="card">
         <h2 class="with-legend">
           {count(cells.length, "partition")} in this group, by leader
@@ -100,7 +133,8 @@ export function TopicView({ live, topics, name }: { live: Live; topics: Topic[];
           <label>
             Click one to see its chain, or give its number:{" "}
             <input name="index" type="number" min={0} max={topic.partitions - 1} required />
-          </label>
+          </label>{" "}
+          <button>Show</button>
         </form>
       </section>
     </>

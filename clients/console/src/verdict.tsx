@@ -1,10 +1,17 @@
 // Says in words what the verifier found.
 
 import type { ComponentChildren } from "preact";
-import type { EvidenceVerdict, Examination, ExportVerdict, ReceiptVerdict } from "../../verifier-js/src/index.js";
+import type {
+  EvidenceVerdict,
+  Examination,
+  ExportVerdict,
+  PeriodVerdict,
+  ReceiptVerdict,
+} from "../../verifier-js/src/index.js";
 import type { ReceiptContents, UnsignedReceiptVerdict } from "../../verifier-js/src/verdict.js";
-import { moment, whole } from "./format.js";
-import { Payload, visible } from "./payload.js";
+import { count, moment, whole } from "./format.js";
+import { messageFacts } from "./message.js";
+import { visible } from "./payload.js";
 
 const OFFENCES = {
   fork: "attested two batches that cannot both be in the log",
@@ -27,9 +34,9 @@ function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   );
 }
 
-function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, { record, signers }: ReceiptContents) {
+function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, contents: ReceiptContents) {
   return {
-    Message: <Payload start={record} length={record.length} isCommand={false} />,
+    ...messageFacts(contents),
     ...(verdict.openedRecord !== undefined && {
       Encrypted: "Its key shows what the publisher sealed. Any reader can check that it could open it too.",
     }),
@@ -37,17 +44,26 @@ function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, { record
     "Published by": `${verdict.publisher.member}/${verdict.publisher.app}, as its message ${verdict.sequence}`,
     "Logged at": `offset ${verdict.offset} of partition ${verdict.partition}, in group ${verdict.group}`,
     Time: moment(verdict.timeMillis),
-    "Signed by": signers.join(", "),
+    "Signed by": contents.signers.join(", "),
     "Chain hash": <code>{verdict.chainHash}</code>,
   };
 }
 
-function exportFacts(verdict: ExportVerdict) {
+function exportFacts(verdict: ExportVerdict, { times }: Examination) {
   return {
     Topic: verdict.topic,
     Messages: `${whole(BigInt(verdict.nextOffset) - BigInt(verdict.firstOffset))}, from offset ${verdict.firstOffset}`,
+    Logged: `${moment(times!.firstMillis)} to ${moment(times!.lastMillis)}`,
     Batches: `heights ${verdict.firstHeight} to ${verdict.lastHeight} of partition ${verdict.partition}, in group ${verdict.group}`,
     "Chain hash": <code>{verdict.chainHash}</code>,
+  };
+}
+
+function periodFacts({ topic, partitions, sinceMillis, untilMillis }: PeriodVerdict) {
+  return {
+    Topic: `${topic}, with ${count(partitions.length, "partition")}`,
+    Period: `from ${sinceMillis === "0" ? "the beginning" : moment(sinceMillis)} until ${moment(untilMillis)}`,
+    Messages: whole(partitions.reduce((sum, of) => sum + BigInt(of.nextOffset) - BigInt(of.firstOffset), 0n)),
   };
 }
 
@@ -76,6 +92,14 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
       </article>
     );
   }
+  if (examination.needsLaterRoster) {
+    return (
+      <article class="verdict warn">
+        {heading("Cannot be checked with this roster")}
+        <p>It may be true, but {!verdict.valid && verdict.reason}.</p>
+      </article>
+    );
+  }
   if (!verdict.valid) {
     return (
       <article class="verdict bad">
@@ -88,8 +112,10 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
     verdict.kind === "receipt"
       ? receiptFacts(verdict, contents!)
       : verdict.kind === "export"
-        ? exportFacts(verdict)
-        : evidenceFacts(verdict);
+        ? exportFacts(verdict, examination)
+        : verdict.kind === "period"
+          ? periodFacts(verdict)
+          : evidenceFacts(verdict);
   const hasUnsigned = verdict.kind === "export" && verdict.unsigned !== "0";
   return (
     <article class={`verdict ${verdict.conclusive && !hasUnsigned ? "good" : "warn"}`}>

@@ -2,7 +2,15 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { examine, type Examination, Invalid, readRoster, type Roster } from "../../verifier-js/src/index.js";
+import {
+  examine,
+  type Examination,
+  Invalid,
+  missingFrom,
+  readRoster,
+  type Roster,
+} from "../../verifier-js/src/index.js";
+import { count } from "./format.js";
 import { visible } from "./payload.js";
 import { VerdictCard } from "./verdict.js";
 
@@ -41,6 +49,7 @@ async function read(files: File[], isRoster: boolean): Promise<Drops> {
     try {
       const bytes = new Uint8Array(await file.arrayBuffer());
       if (isRoster) drops.roster = { roster: readRoster(new TextDecoder().decode(bytes)), origin: visible(file.name) };
+      else if (file.name.endsWith(".export.keys")) continue;
       else if (!isJson(file)) drops.proofs.push({ name: file.name, bytes });
       else drops.problems.push(`${visible(file.name)} was ignored. To use it as the roster, choose it below.`);
     } catch (error) {
@@ -82,7 +91,8 @@ export function useDrops(hasUsualRoster: boolean, onDrop?: () => void): [Drops, 
 
 function RosterCard({ roster, origin }: KnownRoster) {
   const [trusted, setTrusted] = useState("");
-  const digits = trusted.replace(/\s/g, "").toLowerCase();
+  const digits = trusted.replace(/[\s…]/g, "").toLowerCase();
+  const isItsStart = roster.fingerprint.startsWith(digits);
   const members = Array.from({ length: roster.seats }, (_, member) => roster.holder(member).name);
   return (
     <section class="card">
@@ -103,8 +113,46 @@ function RosterCard({ roster, origin }: KnownRoster) {
         <input type="text" spellcheck={false} onInput={(event) => setTrusted(event.currentTarget.value)} />
       </label>
       {digits === roster.fingerprint && <p class="good">✓ That is this roster's fingerprint.</p>}
-      {digits && digits !== roster.fingerprint && <p class="bad">✗ That is not this roster's fingerprint.</p>}
+      {digits && digits !== roster.fingerprint && isItsStart && (
+        <p class="warn">That is how it begins. Only all 64 digits show that it is the same.</p>
+      )}
+      {digits && !isItsStart && <p class="bad">✗ That is not this roster's fingerprint.</p>}
     </section>
+  );
+}
+
+/** Comes first, so that one bad file among fifty is not missed. */
+function Summary({ proofs, examinations }: { proofs: Proof[]; examinations: Examination[] }) {
+  const verdicts = examinations.map(({ verdict }) => verdict);
+  const namesWhere = (test: (verdict: Examination["verdict"]) => boolean) =>
+    proofs.filter((_, i) => test(verdicts[i]!)).map(({ name }) => visible(name));
+  const failed = namesWhere((verdict) => !verdict.valid);
+  const weak = namesWhere((verdict) => verdict.valid && !verdict.conclusive);
+  const periods = verdicts.filter((verdict) => verdict.kind === "period");
+  const gaps = periods.flatMap((period) => missingFrom(period, verdicts));
+  if (verdicts.length < 2 && periods.length === 0) return null;
+  return (
+    <div class={`summary notice ${failed.length + gaps.length > 0 ? "bad" : weak.length > 0 ? "warn" : "good"}`}>
+      <strong>
+        {verdicts.length - failed.length - weak.length} of {count(verdicts.length, "file")} valid and conclusive.
+      </strong>
+      {failed.length > 0 && (
+        <p>
+          Did not pass: <bdi>{failed.join(", ")}</bdi>
+        </p>
+      )}
+      {weak.length > 0 && (
+        <p>
+          Not conclusive: <bdi>{weak.join(", ")}</bdi>
+        </p>
+      )}
+      {periods.length > 0 && gaps.length === 0 && <p>The exports have every message of the period.</p>}
+      {gaps.map(({ partition, firstOffset, nextOffset }) => (
+        <p>
+          The period lacks offsets {firstOffset} to {String(BigInt(nextOffset) - 1n)} of partition {partition}.
+        </p>
+      ))}
+    </div>
   );
 }
 
@@ -141,8 +189,9 @@ export function Verify(props: {
       {!known && proofs.length > 0 && (
         <p class="notice warn">Now drop the roster, by itself. Nothing is checked without it.</p>
       )}
+      {roster && <Summary proofs={proofs} examinations={examinations} />}
       {examinations.map((examination, i) => (
-        <VerdictCard file={proofs[i]!.name} examination={examination} />
+        <VerdictCard key={proofs[i]!} file={proofs[i]!.name} examination={examination} />
       ))}
       {known && <RosterCard {...known} />}
       <label class="faint">

@@ -58,7 +58,9 @@ async function payloadsAreOnlyText(page: Page) {
 async function accessRulesHold(page: Page) {
   await openChain(page, "insurer.reserves");
   await sees(page, "may not read this partition");
-  assert.equal((await chainOf(CONSOLE, "insurer.reserves")).status, 403);
+  const refused = await chainOf(CONSOLE, "insurer.reserves");
+  assert.equal(refused.status, 403);
+  assert.equal((await fetch(refused.url.replace("chain", "counts"))).status, 403);
 
   // The insurer may read it, but its node has the default setting, which shows no contents.
   const insurers = await open(browser, INSURERS_CONSOLE);
@@ -92,6 +94,7 @@ async function droppedFilesAreVerified(page: Page) {
   await drop(page, { "true.receipt": receipt, "changed.receipt": changed, foreign: vector("receipts/plain.receipt") });
   await sees(page, /Valid receipt.*true\.receipt.*Topic.?notices.*customs\/release-desk.*offset 2 /, ".verdict.good");
   await sees(page, HOSTILE_AS_SHOWN, ".verdict.good .payload");
+  await sees(page, /1 of 3 files.*Did not pass: changed\.receipt, foreign/, ".summary.bad");
   await sees(page, /Not valid.*changed\.receipt.*not the one that was published/, ".verdict.bad");
   await sees(page, /Not valid.*foreign/, ".verdict.bad");
   assert.equal(await page.locator(".fingerprint").textContent(), FINGERPRINT);
@@ -99,7 +102,58 @@ async function droppedFilesAreVerified(page: Page) {
   await sees(page, "That is this roster's fingerprint");
   await photograph(page, "verify");
   await drop(page, { "long-key.receipt": readFileSync(join(FOLDER, "long-key.receipt")) });
-  await sees(page, /Message.?Pay 100 with the key Pay 900/, ".verdict.good");
+  await sees(page, /Message.?Pay 100.?Key.?Pay 900/, ".verdict.good");
+}
+
+async function aReceiptShowsAllOfALongCompressedMessage(page: Page) {
+  for (const name of ["LZ4", "ZSTD"]) {
+    await drop(page, { [name]: readFileSync(join(FOLDER, name + ".receipt")) });
+    await sees(page, new RegExp(`${name}.*Headers.?type pacs\\.008`, "s"), ".verdict.good");
+    assert.ok(!(await page.content()).includes("48200.00"));
+    await page.getByRole("button", { name: "Show all" }).click();
+    assert.match(await page.locator(".payload.whole").first().innerText(), /filler⟨LF⟩\n48200\.00$/);
+  }
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Save" }).click(),
+  ]);
+  assert.equal(readFileSync(await download.path(), "utf8"), "filler\n".repeat(1000) + "48200.00");
+  await page.getByLabel("compare this fingerprint").fill(FINGERPRINT.slice(0, 16));
+  await sees(page, "That is how it begins");
+}
+
+async function topicsAreCountedAndFound(page: Page) {
+  await goTo(page, "topics");
+  await page.getByPlaceholder("Find a topic").fill("nowhere");
+  await sees(page, "No topic has that");
+  await page.getByPlaceholder("Find a topic").fill("notices ");
+  await page.getByRole("link", { name: "notices", exact: true }).click();
+  await sees(page, /\d messages kept, in 1 of 1 partition.*Partition 0: [1-9]/, ".counts");
+  await page.getByLabel("give its number").fill("0");
+  await page.getByRole("button", { name: "Show" }).click();
+  await sees(page, "notices / 0", "h2");
+  await page.evaluate(() => (location.hash = "#/nothing"));
+  await sees(page, "no such page");
+}
+
+async function everyPageFitsAPhone(page: Page) {
+  await page.setViewportSize({ width: 390, height: 844 });
+  const pages = {
+    overview: ".member",
+    stages: ".stages",
+    topics: ".topics",
+    governance: ".proposal",
+    verify: ".verdict",
+  };
+  for (const [tab, content] of Object.entries(pages)) {
+    await goTo(page, tab);
+    await page.locator(content).first().waitFor();
+    await until(`${tab} fitted`, () => page.evaluate(() => document.documentElement.scrollWidth <= 390));
+    const heights = await page.locator("th").evaluateAll((cells) => cells.map((cell) => cell.clientHeight));
+    assert.ok(Math.max(0, ...heights) < 70, `${tab} breaks its headings into letters`);
+    await photograph(page, "phone-" + tab);
+  }
+  await page.setViewportSize({ width: 1440, height: 900 });
 }
 
 async function theSavedVerifierWorksOffline(page: Page) {
@@ -209,8 +263,11 @@ try {
   for (const step of [
     itShowsALiveExchange,
     payloadsAreOnlyText,
+    topicsAreCountedAndFound,
     accessRulesHold,
     droppedFilesAreVerified,
+    aReceiptShowsAllOfALongCompressedMessage,
+    everyPageFitsAPhone,
     theSavedVerifierWorksOffline,
     aStormIsSeenAsItHappens,
     theSlicesThatWaitedNameTheFrozenLeader,

@@ -5,7 +5,7 @@ import { type Batch, readBatch } from "./log.js";
 import type { Keys, Roster } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { Domain, H } from "./tree.js";
-import { type Bytes, hex, must, Reader, same, u8 } from "./wire.js";
+import { type Bytes, hex, must, NeedsLaterRoster, Reader, same, u8 } from "./wire.js";
 
 const MOST_EPOCHS = 2 ** 24 - 1;
 const NAMES_AN_EPOCH = 2 ** 30;
@@ -151,10 +151,11 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
 
 /** The roster under which a file of this group is checked. */
 export function applySetting(known: Roster, { neededEpoch: needed, changes, charter }: Setting, group: number): Roster {
-  must(
-    needed <= known.epoch,
-    `it takes a roster of epoch ${needed} or later to check, and this one is of epoch ${known.epoch}. Update the roster`,
-  );
+  if (needed > known.epoch) {
+    throw new NeedsLaterRoster(
+      `it takes a roster of epoch ${needed} or later to check, and this one is of epoch ${known.epoch}. Update the roster`,
+    );
+  }
   const roster = changes.reduce(applyChange, known);
   const isFounding = group < roster.foundingGroups.length;
   if (!charter) {

@@ -1,8 +1,9 @@
 #!/usr/bin/env node
-// tally-verify ROSTER FILE...   Prints one verdict a line. Exits 0 if all are valid, 1 if not, 2 if it could not check.
+// tally-verify ROSTER FILE...   Prints one verdict a line.
+// Exits 1 if any is invalid or a period is not whole, 2 if it could not check, 3 if one is not conclusive, and otherwise 0.
 
 import { closeSync, openSync, readFileSync, readSync } from "node:fs";
-import { check, Invalid, readRoster, type Source } from "./index.js";
+import { check, Invalid, missingFrom, readRoster, type Source } from "./index.js";
 import { useOpenSsl } from "./openssl.js";
 
 function sourceOfFile(descriptor: number): Source {
@@ -18,7 +19,9 @@ function sourceOfFile(descriptor: number): Source {
 
 function main([rosterFile, ...files]: string[]): number {
   if (!rosterFile || files.length === 0) {
-    console.error("Usage: tally-verify ROSTER FILE...\nChecks receipts, exports and evidence against a roster.");
+    console.error(
+      "Usage: tally-verify ROSTER FILE...\nChecks receipts, exports, periods and evidence against a roster.",
+    );
     return 2;
   }
   try {
@@ -31,7 +34,12 @@ function main([rosterFile, ...files]: string[]): number {
       console.log(JSON.stringify({ file, ...verdict }));
       return verdict;
     });
-    return verdicts.every((verdict) => verdict.valid) ? 0 : 1;
+    const gaps = verdicts.flatMap((verdict) => (verdict.kind === "period" ? missingFrom(verdict, verdicts) : []));
+    for (const { partition, firstOffset, nextOffset } of gaps) {
+      console.error(`The period lacks offsets ${firstOffset} to ${BigInt(nextOffset) - 1n} of partition ${partition}.`);
+    }
+    if (gaps.length > 0 || !verdicts.every((verdict) => verdict.valid)) return 1;
+    return verdicts.every((verdict) => verdict.conclusive) ? 0 : 3;
   } catch (error) {
     const { message } = error as Error;
     console.error(error instanceof Invalid ? `${rosterFile} is not a roster: ${message}.` : `Cannot check: ${message}`);

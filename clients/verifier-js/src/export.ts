@@ -6,24 +6,24 @@ import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { MOST_PIECE_BYTES, type Source } from "./source.js";
 import { Domain, H } from "./tree.js";
-import type { ExportVerdict } from "./verdict.js";
+import type { Examination, ExportVerdict } from "./verdict.js";
 import { type Bytes, hex, must, Reader, same, u32 } from "./wire.js";
 
 const MOST_RANGE_BYTES = 16_777_216;
 
-function nextPiece(source: Source): Bytes {
+export function nextPiece(source: Source): Bytes {
   const length = new Reader(source(4)).u32();
   must(length <= MOST_PIECE_BYTES, "a part is too large");
   return new Reader(source(length)).take(length);
 }
 
-function readRange(reader: Reader) {
+export function readRange(reader: Reader) {
   const batches = reader.list(1, MOST_HEADERS, readBatch);
   must(batches.reduce((sum, batch) => sum + batch.length, 0) <= MOST_RANGE_BYTES, "a range is too large");
   return { batches, certificate: readQuorumProof(reader, true) };
 }
 
-export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdict {
+export function checkExport(afterFirstLine: Source, known: Roster): Examination {
   const provenance = Reader.whole(nextPiece(afterFirstLine), readProvenance);
   let range = Reader.whole(nextPiece(afterFirstLine), readRange);
   const first = range.batches[0]!.header;
@@ -58,7 +58,7 @@ export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdic
   }
   must(afterFirstLine(1).length === 0, "there are bytes left over");
 
-  return {
+  const verdict: ExportVerdict = {
     valid: true,
     kind: "export",
     conclusive: conclusive && isPlacedConclusively,
@@ -71,4 +71,5 @@ export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdic
     chainHash: hex(last.hash),
     unsigned: String(unsigned),
   };
+  return { verdict, times: { firstMillis: String(first.timeMillis), lastMillis: String(last.timeMillis) } };
 }

@@ -63,6 +63,8 @@ export interface Checkpoint {
   /** Of `here`, the log up to the checkpoint's parent. */
   height: bigint;
   historyRoot: Bytes;
+  /** The trim point. */
+  start: { nextOffset: bigint; timeMillis: bigint };
   placements: number;
   placementsRoot: Bytes;
   hash: Bytes;
@@ -200,13 +202,15 @@ export function requireNoEpochFalls(headers: Header[]): void {
 function readSnapshot(reader: Reader) {
   reader.u32(); // partition
   const height = reader.u64();
-  reader.times(3, () => reader.u64()); // next offset, time, governance height
+  const nextOffset = reader.u64();
+  const timeMillis = reader.u64();
+  reader.u64(); // governance height
   reader.hash(); // chain hash
   reader.u64(); // total bytes
   const historyRoot = reader.hash();
   reader.u32(); // publishers
   reader.hash(); // their sequences' root
-  return { height, historyRoot };
+  return { height, nextOffset, timeMillis, historyRoot };
 }
 
 function readEndedIds(reader: Reader): void {
@@ -255,7 +259,7 @@ function readRetention(reader: Reader): void {
 export function readCheckpoint(reader: Reader): Checkpoint {
   const start = reader.position;
   const here = readSnapshot(reader);
-  readSnapshot(reader); // the trim point
+  const trimPoint = readSnapshot(reader);
   readRetention(reader);
   const placements = reader.u32();
   const placementsRoot = reader.hash();
@@ -273,7 +277,7 @@ export function readCheckpoint(reader: Reader): Checkpoint {
       "a checkpoint's watched time is out of range",
     );
   }
-  return { ...here, placements, placementsRoot, hash: H(Domain.checkpoint, reader.since(start)) };
+  return { ...here, start: trimPoint, placements, placementsRoot, hash: H(Domain.checkpoint, reader.since(start)) };
 }
 
 export function readBatch(reader: Reader): Batch {

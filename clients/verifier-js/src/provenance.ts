@@ -8,7 +8,7 @@ import { climb, leafHash, readLongPath } from "./tree.js";
 import type { Place } from "./verdict.js";
 import { type Bytes, must, type Reader, same, text } from "./wire.js";
 
-const MOST_PARTITIONS = 10_000;
+export const MOST_PARTITIONS = 10_000;
 
 const ENCRYPTED = 2 ** 30;
 
@@ -25,9 +25,8 @@ function readPlacement(reader: Reader) {
   return { topic, firstIndex, firstPartition, partitionCount, groups, isEncrypted, encoded: reader.since(start) };
 }
 
-export function readProvenance(reader: Reader) {
+export function readPlacementProof(reader: Reader) {
   return {
-    setting: readSetting(reader),
     placement: readPlacement(reader),
     path: readLongPath(reader),
     checkpoint: readCheckpoint(reader),
@@ -35,12 +34,15 @@ export function readProvenance(reader: Reader) {
   };
 }
 
+export function readProvenance(reader: Reader) {
+  return { setting: readSetting(reader), ...readPlacementProof(reader) };
+}
+
 type Provenance = ReturnType<typeof readProvenance>;
 
-/** Checks it for a file's first header. Gives the roster to check the rest under, and where the header's partition is. */
-export function checkProvenance(known: Roster, provenance: Provenance, header: Header) {
-  const { setting, placement, path, checkpoint, certified } = provenance;
-  const roster = applySetting(known, setting, header.group);
+/** Tells whether it is conclusive. */
+export function checkPlacementProof(roster: Roster, proof: ReturnType<typeof readPlacementProof>): boolean {
+  const { placement, path, checkpoint, certified } = proof;
   must(
     path.size === BigInt(checkpoint.placements) &&
       same(climb(path, leafHash(placement.encoded)), checkpoint.placementsRoot),
@@ -51,8 +53,14 @@ export function checkProvenance(known: Roster, provenance: Provenance, header: H
     stating.partition === 0 && stating.sliceCount === 0 && same(stating.slicesRoot, checkpoint.hash),
     "the topic's checkpoint is not one of the governance log",
   );
-  const conclusive = checkCertifiedHeader(roster, certified);
+  return checkCertifiedHeader(roster, certified);
+}
 
+/** Checks it for a file's first header. Gives the roster to check the rest under, and where the header's partition is. */
+export function checkProvenance(known: Roster, provenance: Provenance, header: Header) {
+  const { setting, placement } = provenance;
+  const roster = applySetting(known, setting, header.group);
+  const conclusive = checkPlacementProof(roster, provenance);
   const k = header.partition - placement.firstPartition;
   must(0 <= k && k < placement.partitionCount, "the partition is not in the topic");
   must(placement.groups[k % placement.groups.length] === header.group, "another group hosts the partition");

@@ -58,7 +58,9 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
     recordHash: hex(recordHash),
     ...(opened && { openedRecord: hex(opened) }),
   };
-  const contents = { record: opened ?? record, signers: signersOf(roster, header, certified.certificate) };
+  const plain = opened ?? record;
+  const isEncrypted = !opened && receipt.provenance.placement.isEncrypted && isSealed(record);
+  const contents = { record: plain, isEncrypted, signers: signersOf(roster, header, certified.certificate) };
   if (isSignedByItsApp(slice, roster.exchange)) return { verdict, contents };
   const reason = "the message is logged, but the publisher's signature is wrong";
   return { verdict: { ...verdict, valid: false, kind: "unsigned-receipt", reason }, contents };

@@ -83,6 +83,12 @@ export class Roster {
     return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, changes, undefined, this.usedSince);
   }
 
+  /** As it was in an earlier epoch. */
+  asOf(epoch: number): Roster {
+    const changes = this.changes.slice(0, epoch);
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, changes, undefined, this.usedSince);
+  }
+
   withCharter(group: number, nodes: Keys[], signedIn: number): Roster {
     const chartered = { group, nodes, signedIn };
     return new Roster(

@@ -76,7 +76,7 @@ function equationHolds(key: Bytes, k: bigint, signature: Bytes): boolean {
   return !R.is0() && same(R.toBytes(), encodedR);
 }
 
-export type Purpose = "envelope" | "request" | "credential" | "charter" | "vote";
+export type Purpose = "envelope" | "request" | "credential" | "charter" | "vote" | "ends";
 
 export function signedBytes(purpose: Purpose, exchange: Bytes, ...body: Bytes[]): Bytes {
   return concat(text("tallystick/1/ed25519/" + purpose), exchange, ...body);

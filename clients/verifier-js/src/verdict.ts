@@ -47,6 +47,17 @@ export interface ExportVerdict extends Valid, Place {
   unsigned: string;
 }
 
+/** It says which offsets the period has. `missingFrom` tells whether some exports have them all. */
+export interface PeriodVerdict extends Valid {
+  kind: "period";
+  topic: string;
+  sinceMillis: string;
+  /** The first time that is not in it. */
+  untilMillis: string;
+  /** By the index in the topic. */
+  partitions: { partitionId: number; firstOffset: string; nextOffset: string }[];
+}
+
 export interface EvidenceVerdict extends Valid {
   kind: "evidence";
   offence: "fork" | "double-vote" | "two-proposals";
@@ -59,6 +70,7 @@ export type Verdict =
   | ReceiptVerdict
   | UnsignedReceiptVerdict
   | ExportVerdict
+  | PeriodVerdict
   | EvidenceVerdict
   | { valid: false; kind?: undefined; reason: string };
 
@@ -66,11 +78,16 @@ export type Verdict =
 export interface ReceiptContents {
   /** Opened, if the receipt has its key. */
   record: Uint8Array;
-
+  /** True if the receipt lacks the key. */
+  isEncrypted: boolean;
   signers: string[];
 }
 
 export interface Examination {
   verdict: Verdict;
   contents?: ReceiptContents;
+  /** True for a small file that is newer than the roster. */
+  needsLaterRoster?: boolean;
+  /** Those of an export's first and last batch. */
+  times?: { firstMillis: string; lastMillis: string };
 }

@@ -14,6 +14,9 @@ export class Unreadable extends Invalid {
   }
 }
 
+/** The input leaves out changes of the roster that the verifier lacks. */
+export class NeedsLaterRoster extends Invalid {}
+
 export function must(holds: boolean, otherwise: string): asserts holds {
   if (!holds) throw new Invalid(otherwise);
 }

@@ -1,54 +1,46 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.model.Receipt;
-import org.tallystick.config.AtomicFile;
-import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.governance.Catalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "anchor",
-        description = "Tie old receipts to the members' present keys, so that they outlast the theft of retired ones.")
+        description = {
+            "Renew receipts, exports and evidence, so that they stay conclusive when the members change their keys.",
+            "The first run logs one hash for all of them, for good. Later runs then need no message to be in the log, however late they come."
+                    + " It renews only what is conclusive now or can be proved from the log, and exits 1 if it has refused any file."
+        })
 final class AnchorCommand implements Callable<Integer> {
-    @Parameters(
-            paramLabel = "RECEIPT",
-            arity = "1..*",
-            description = "Each is replaced. Its message must still be in the log.")
-    private List<Path> files = List.of();
+    @Parameters(paramLabel = "PATH", arity = "1..*", description = "Each file is replaced. " + ProofFolders.HELP)
+    private List<Path> paths = List.of();
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
 
     @Override
-    public Integer call() throws IOException {
-        int failures = 0;
-        try (TallyClient client = profile.connect()) {
-            for (Path file : files) {
-                try {
-                    Receipt anchored = client.anchor(Receipt.logged(Files.readAllBytes(file), client.roster()))
-                            .join();
-                    AtomicFile.write(
-                            file,
-                            anchored.encode(),
-                            PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
-                    System.out.println("Anchored " + SafeText.printable(file) + " in epoch "
-                            + client.roster().epoch() + ".");
-                } catch (InvalidProofException | CompletionException e) {
-                    failures++;
-                    System.err.println("tally: " + SafeText.printable(file) + " was left as it is: "
-                            + Tally.unwrap(e).getMessage());
-                }
+    public Integer call() throws IOException, InterruptedException {
+        var files = new LinkedHashMap<Path, Path>();
+        for (Path given : paths) {
+            for (Path file : ProofFolders.filesOf(given)) {
+                files.putIfAbsent(file.toRealPath(), file);
             }
         }
-        return failures == 0 ? 0 : 1;
+        try (TallyClient client = profile.connect()) {
+            // Nothing may be judged by keys that a quorum knows to be retired.
+            GovernanceSource.failIfInDoubt(
+                    client.governance().read(Catalog::head).join().possiblyStale());
+            var archive = new ArchiveRenewal(client);
+            int renewed = archive.renew(List.copyOf(files.values()));
+            System.out.println("Anchored " + SafeText.count(renewed, "file") + " in epoch " + archive.epoch() + ".");
+            return renewed == files.size() ? 0 : 1;
+        }
     }
 }

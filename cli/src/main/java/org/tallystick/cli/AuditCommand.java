@@ -76,9 +76,9 @@ final class AuditCommand implements Callable<Integer> {
             throw new CommandException("An export or a folder is audited whole, against --roster FILE.");
         }
         Roster roster = RosterFile.read(rosterFile);
-        return Files.isDirectory(subject)
+        return Files.isDirectory(subject) && !Files.exists(subject.resolve(PeriodFolder.PROOF_NAME))
                 ? auditFolder(subject, roster)
-                : new FileChecker(roster, false).check(List.of(subject)) ? 0 : 1;
+                : new FileChecker(roster, false).add(List.of(subject)).check(null);
     }
 
     private int auditFolder(Path folder, Roster roster) throws IOException {

@@ -3,16 +3,22 @@ package org.tallystick.cli;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.audit.AuditReport;
@@ -21,7 +27,6 @@ import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.roster.AppId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,9 +34,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "export",
-        description = "Write a stretch of a partition to one file, with the proofs that `tally audit` checks offline.")
+        description = {
+            "Write a period of a topic to a folder, with the proofs that it is whole, which `tally verify` checks offline.",
+            "With --partition, --from or --to, it writes a stretch of one partition to one file. So it does for a topic of one"
+                    + " partition, unless a time is given or --out is a folder."
+        })
 final class ExportCommand implements Callable<Integer> {
     private static final String TRY_AGAIN = "Check `tally status`, then export again.";
+
+    /** An end that is so little ahead is waited for. */
+    private static final long CLOCKS_APART_MILLIS = 5_000;
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
@@ -39,7 +51,30 @@ final class ExportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TOPIC")
     private String topic = "";
 
-    @Option(names = "--partition", paramLabel = "P", description = "Needed if the topic has more than one.")
+    @Mixin
+    private PeriodOptions period = new PeriodOptions();
+
+    // Off by default, because whoever gets the folder can then read its messages. Turn it on for an auditor who is
+    // meant
+    // to. See journal/handing-over-a-period.md.
+    @Option(
+            names = "--with-keys",
+            description = "For an encrypted topic, add the keys of just the period's messages. They open no others.")
+    private boolean withKeys;
+
+    @Option(
+            names = "--follow",
+            description =
+                    "Keep a copy up to date, as a series of periods below --out. After a stop, it goes on where the copy ends.")
+    private boolean follows;
+
+    @Option(
+            names = "--every",
+            paramLabel = "SECONDS",
+            description = "With --follow, the pause between two periods. Default: 60.")
+    private Duration pause = Duration.ofMinutes(1);
+
+    @Option(names = "--partition", paramLabel = "P", description = "Export this partition alone, to one file.")
     private @Nullable Integer partition;
 
     @Option(
@@ -57,11 +92,17 @@ final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--allow-extra",
             paramLabel = "N",
-            description = "Batches are written whole. Let the file disclose up to N messages outside --from and --to."
+            description = "Batches are written whole. Let the file disclose up to N messages outside what is asked for."
                     + " Default: 0.")
     private long allowedExtra;
 
-    @Option(names = "--out", paramLabel = "FILE", required = true, description = "A new file.")
+    @Option(
+            names = "--out",
+            paramLabel = "DIR|FILE",
+            required = true,
+            description = "A new or empty folder, or a new file.")
+    private String outName = "";
+
     private Path out = Path.of("");
 
     @Override
@@ -71,19 +112,26 @@ final class ExportCommand implements Callable<Integer> {
         if (first < 0 || last < first || allowedExtra < 0) {
             throw new CommandException("Offsets and --allow-extra count from 0, and --to cannot be below --from.");
         }
+        boolean asksForAStretch = partition != null || from != null || to != null;
+        boolean asksForAPeriod = period.isGiven() || withKeys || follows;
+        if (asksForAStretch && asksForAPeriod) {
+            throw new CommandException(
+                    "A period has every partition. Give --since, --until, --with-keys and --follow without"
+                            + " --partition, --from and --to.");
+        }
+        out = Path.of(outName);
         ClientProfile reader = profile.read();
-        AppId app = reader.credential().app();
         try (TallyClient client = profile.connect(reader)) {
-            Topic found = TopicArguments.find(client, topic, partition);
+            Topic found = TopicArguments.findReadable(client, reader, topic, partition);
+            if (asksForAPeriod
+                    || (!asksForAStretch
+                            && (found.partitionCount() > 1 || outName.endsWith("/") || Files.isDirectory(out)))) {
+                exportPeriod(client, TopicArguments.latest(client, topic));
+                return 0;
+            }
             if (partition == null && found.partitionCount() > 1) {
                 throw new CommandException(
                         "The topic has " + found.partitionCount() + " partitions. Choose one with --partition.");
-            }
-            String member = client.roster().memberName(app.member());
-            if (!found.access().readers().includes(member, app.name())) {
-                throw new CommandException(
-                        "Nothing was written, because " + member + "/" + app.name() + " may not read " + topic
-                                + ". Its readers are " + found.access().readers() + ".");
             }
             int index = Objects.requireNonNullElse(partition, 0);
             var log = AuditedLog.of(found, index);
@@ -98,6 +146,51 @@ final class ExportCommand implements Callable<Integer> {
                             new FileVerdict.OfExport(placement.placement(), extent, extent.isConclusive())));
             return isAllThatWasAsked(extent, report.isConfirmed()) ? 0 : 1;
         }
+    }
+
+    private void exportPeriod(TallyClient client, Topic found) throws IOException, InterruptedException {
+        PeriodOptions.Times times = period.at(client, found);
+        if (follows) {
+            new ExportFollower(client, found, out, withKeys, profile.timeout()).follow(times, pause);
+            return;
+        }
+        boolean isNew = !Files.exists(out);
+        if (!isNew && !(Files.isDirectory(out) && PeriodFolder.filesIn(out).isEmpty())) {
+            throw new FileAlreadyExistsException(out.toString());
+        }
+        Auditor auditor = client.auditor();
+        PeriodProof proof = prove(client, auditor, found, times);
+        SyncedFiles.createFolders(out);
+        try {
+            new PeriodFolder(client, auditor, proof).write(out, withKeys, allowedExtra);
+        } finally {
+            if (isNew && PeriodFolder.filesIn(out).isEmpty()) {
+                Files.delete(out);
+            }
+        }
+        System.out.println("Wrote " + out + ". Check it with `tally verify`.\n" + VerdictText.describe(proof));
+        if (found.isEncrypted() && !withKeys) {
+            System.err.println("Its messages are encrypted. With --with-keys, whoever gets the folder can read them.");
+        }
+    }
+
+    private PeriodProof prove(TallyClient client, Auditor auditor, Topic found, PeriodOptions.Times times)
+            throws InterruptedException {
+        long keptMillis = PeriodFolder.keptSince(client, found);
+        long nowMillis = TimeConverter.nowMillis(client, found.groupOf(0));
+        long sinceMillis = Objects.requireNonNullElse(times.sinceMillis(), keptMillis);
+        long untilMillis = Objects.requireNonNullElse(times.untilMillis(), nowMillis);
+        if (sinceMillis < keptMillis || untilMillis <= keptMillis) {
+            throw new CommandException("Nothing was written, because part of the period has expired. " + topic
+                    + " is whole since " + Instant.ofEpochMilli(keptMillis) + ".");
+        }
+        if (untilMillis > nowMillis + CLOCKS_APART_MILLIS || sinceMillis >= untilMillis) {
+            throw new CommandException(
+                    "Nothing was written, because the period has not ended. By the members' clocks it is "
+                            + Instant.ofEpochMilli(nowMillis)
+                            + ". Leave out --until to export up to now, or wait with --follow.");
+        }
+        return client.provePeriod(found, sinceMillis, untilMillis, Map.of(), profile.timeout(), auditor);
     }
 
     private ChainAudit.Extent export(

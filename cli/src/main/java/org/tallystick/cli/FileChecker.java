@@ -1,22 +1,34 @@
 package org.tallystick.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.client.offline.ProvenMessage;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.roster.Roster;
 
-/** Checks receipts, exports and evidence on all cores, and prints the verdicts in the files' order. */
+/** Checks files on all cores, prints the verdicts in the files' order, and then whether each period is whole. */
 final class FileChecker {
+    static final int NOT_VALID = 1;
+    static final int NOT_CONCLUSIVE = 3;
+
     private static final int FILES_AT_ONCE = 512;
 
     private record Outcome(
             boolean isValid,
+            boolean isConclusive,
             @Nullable String verdict,
             @Nullable String complaint) {
         void print() {
@@ -32,6 +44,10 @@ final class FileChecker {
     private final Roster roster;
     private final boolean asJson;
     private final AtomicLong checkedBytes = new AtomicLong();
+    private final PeriodCoverage coverage = new PeriodCoverage();
+    private final List<Path> files = new ArrayList<>();
+    private long invalid;
+    private long inconclusive;
 
     /** @param asJson one object on one line, with the fields that docs/reference/formats.md gives */
     FileChecker(Roster roster, boolean asJson) {
@@ -39,40 +55,170 @@ final class FileChecker {
         this.asJson = asJson;
     }
 
-    /** Returns true if all are valid. */
-    boolean check(List<Path> files) {
+    FileChecker add(List<Path> filesOrFolders) throws IOException {
+        for (Path given : filesOrFolders) {
+            List<Path> found = ProofFolders.filesOf(given);
+            files.addAll(found);
+            if (Files.isDirectory(given)) {
+                coverage.expectProofsFor(found);
+            }
+        }
+        return this;
+    }
+
+    /** Returns the exit code. */
+    int check(@Nullable MessageFile messages) {
+        if (messages != null) {
+            // A period says which of its exports' messages to write.
+            files.sort(Comparator.comparing(file -> !file.endsWith(PeriodFolder.PROOF_NAME)));
+        }
         double allBytes = Math.max(
                 1, files.stream().mapToLong(file -> file.toFile().length()).sum());
-        boolean areValid = true;
         try (var progress = new ProgressBar("Checking", () -> Math.min(1, checkedBytes.get() / allBytes))) {
             for (int from = 0; from < files.size(); from += FILES_AT_ONCE) {
                 List<Path> some = files.subList(from, Math.min(files.size(), from + FILES_AT_ONCE));
-                List<Outcome> outcomes =
-                        some.parallelStream().map(this::outcomeOf).toList();
+                List<Outcome> outcomes = (messages == null ? some.parallelStream() : some.stream())
+                        .map(file -> outcomeOf(file, messages))
+                        .toList();
                 progress.makeWayFor(() -> outcomes.forEach(Outcome::print));
-                areValid &= outcomes.stream().allMatch(Outcome::isValid);
+                invalid += outcomes.stream().filter(outcome -> !outcome.isValid).count();
+                inconclusive += outcomes.stream()
+                        .filter(outcome -> outcome.isValid && !outcome.isConclusive)
+                        .count();
             }
         }
-        return areValid;
+        List<PeriodCoverage.Finding> findings = coverage.findings();
+        findings.forEach(finding -> System.out.println(lineOf(finding)));
+        if (files.size() > 1 && invalid + inconclusive > 0) {
+            System.err.printf(
+                    Locale.ROOT,
+                    "Of %,d files, %,d did not pass and %,d are not conclusive.%n",
+                    files.size(),
+                    invalid,
+                    inconclusive);
+        }
+        boolean isWhole = findings.stream().allMatch(finding -> finding.problem() == null);
+        return invalid > 0 || !isWhole ? NOT_VALID : inconclusive > 0 ? NOT_CONCLUSIVE : 0;
     }
 
-    private Outcome outcomeOf(Path file) {
-        var counted = new AtomicLong();
-        try (InputStream in = Files.newInputStream(file)) {
-            FileVerdict verdict =
-                    ProofFiles.check(in, roster, bytes -> checkedBytes.addAndGet(bytes - counted.getAndSet(bytes)));
-            checkedBytes.addAndGet(file.toFile().length() - counted.get());
-            return asJson
-                    ? new Outcome(verdict.isValid(), verdict.toJson(), null)
-                    : new Outcome(
-                            verdict.isValid(),
-                            VerdictText.of(file, verdict),
-                            verdict instanceof FileVerdict.Invalid invalid ? VerdictText.meaningOf(invalid) : null);
+    private String lineOf(PeriodCoverage.Finding finding) {
+        String problem = finding.problem();
+        if (asJson) {
+            ObjectNode json = MessageLines.JSON
+                    .createObjectNode()
+                    .put("valid", problem == null)
+                    .put("kind", "period-folder");
+            return json.put("file", finding.folder().toString())
+                    .put("reason", problem == null ? null : "it lacks " + problem)
+                    .toString();
+        }
+        String folder = SafeText.printable(finding.folder());
+        return problem == null
+                ? "WHOLE  " + folder + ": " + finding.subject() + "."
+                : "MISSING  " + folder + " lacks " + problem + ".";
+    }
+
+    private static String jsonOf(Path file, FileVerdict verdict) {
+        ObjectNode json = MessageLines.JSON.valueToTree(verdict.fields());
+        if (verdict instanceof FileVerdict.WithReceipt of) {
+            MessageLines.putContent(json, of.message());
+        }
+        return json.put("file", file.toString()).toString();
+    }
+
+    private Outcome outcomeOf(Path file, @Nullable MessageFile messages) {
+        try {
+            FileVerdict verdict = verdictOn(file, messages);
+            coverage.add(file, verdict);
+            String complaint =
+                    !asJson && verdict instanceof FileVerdict.Invalid flaw ? VerdictText.meaningOf(flaw) : null;
+            return new Outcome(
+                    verdict.isValid(),
+                    verdict.isConclusive(),
+                    asJson ? jsonOf(file, verdict) : VerdictText.of(file, verdict),
+                    complaint);
         } catch (IOException e) {
             return new Outcome(
                     false,
+                    false,
                     null,
                     "tally: " + SafeText.printable(file) + " cannot be read: " + CommandException.describe(e));
+        } catch (MalformedException e) {
+            return new Outcome(
+                    false,
+                    false,
+                    null,
+                    "tally: " + SafeText.printable(ExportKeys.besides(file)) + " is damaged: " + e.getMessage() + ".");
+        }
+    }
+
+    /** @throws MalformedException if the keys beside it are damaged */
+    private FileVerdict verdictOn(Path file, @Nullable MessageFile messages) throws IOException {
+        Path keyFile = ExportKeys.besides(file);
+        try (InputStream in = Files.newInputStream(file);
+                ExportKeys keys = Files.isRegularFile(keyFile) ? new ExportKeys(keyFile) : null) {
+            var reading = new Reading(file, keys, messages);
+            FileVerdict verdict = ProofFiles.checkTelling(in, roster, reading);
+            reading.onProgress(file.toFile().length());
+            if (reading.wrongKey != null) {
+                throw reading.wrongKey;
+            }
+            if (messages != null && verdict instanceof FileVerdict.WithReceipt of) {
+                write(of.message(), messages);
+            }
+            return verdict;
+        }
+    }
+
+    /** A full disk ends the command, and is no flaw of the file that is being read. */
+    private static void write(ProvenMessage message, MessageFile messages) {
+        try {
+            messages.add(message);
+        } catch (IOException e) {
+            throw new CommandException(
+                    "The messages could not be written, so none are: " + CommandException.describe(e));
+        }
+    }
+
+    /** Of one export. */
+    private final class Reading implements ProofFiles.Listener {
+        private final Path file;
+        private final @Nullable ExportKeys keys;
+        private final @Nullable MessageFile messages;
+        private @Nullable LongPredicate isWanted;
+        private @Nullable MalformedException wrongKey;
+        private long counted;
+
+        Reading(Path file, @Nullable ExportKeys keys, @Nullable MessageFile messages) {
+            this.file = file;
+            this.keys = keys;
+            this.messages = messages;
+        }
+
+        @Override
+        public void onProgress(long bytes) {
+            checkedBytes.addAndGet(bytes - counted);
+            counted = bytes;
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return wrongKey == null && (keys != null || messages != null);
+        }
+
+        @Override
+        public void onMessage(ProvenMessage message) throws IOException {
+            if (isWanted == null) {
+                isWanted = coverage.offsetsOf(file, message.batch().partition());
+            }
+            try {
+                ProvenMessage opened = keys == null ? message : keys.open(message);
+                if (messages != null && isWanted.test(message.offset())) {
+                    write(opened, messages);
+                }
+            } catch (MalformedException e) {
+                wrongKey = Objects.requireNonNullElse(wrongKey, e);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,6 +13,7 @@ import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.SealedRecord;
+import org.tallystick.client.offline.ProvenMessage;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.PublisherId;
@@ -22,6 +24,7 @@ import org.tallystick.node.recovery.Rescue;
 /** A message as one line of output. Whatever its publisher wrote, it cannot pass for two. */
 final class MessageLines {
     static final String UNDECODABLE = "undecodableBase64";
+    static final ObjectMapper JSON = new ObjectMapper();
 
     private MessageLines() {}
 
@@ -62,6 +65,26 @@ final class MessageLines {
         }
         // JSON escapes only the controls of ASCII.
         return (isTerminal ? SafeText.printable(json.toString()) : json.toString()).getBytes(StandardCharsets.UTF_8);
+    }
+
+    static ObjectNode json(ProvenMessage message) {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("topic", message.place().topic())
+                .put("partition", message.place().partition())
+                .put("offset", message.offset())
+                .put("time", Instant.ofEpochMilli(message.batch().timeMillis()).toString());
+        putPublisher(json, message.member(), message.publisher(), message.sequence());
+        putContent(json, message);
+        return json.put("chainHash", message.batch().hash().toString()).put("signed", message.isSigned());
+    }
+
+    static void putContent(ObjectNode json, ProvenMessage message) {
+        if (message.isSealed()) {
+            json.put("encrypted", true);
+        } else {
+            putRecord(json, message.record());
+        }
     }
 
     /** One record of a rescued slice. It names no topic, since the proof of that may be lost. */
@@ -107,6 +130,9 @@ final class MessageLines {
         ArrayNode headers = json.putArray("headers");
         for (Header header : content.headers()) {
             putBytes(headers.addObject().put("name", header.name()), "value", header.value());
+        }
+        if (content.timestampMillis() != null) {
+            json.put("timestampMillis", content.timestampMillis().toString());
         }
     }
 

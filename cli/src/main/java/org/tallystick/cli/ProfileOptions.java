@@ -66,10 +66,22 @@ final class ProfileOptions {
 
     /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
     TallyClient connect(ClientProfile profile) {
+        return connect(profile, ClientOptions.DEFAULT);
+    }
+
+    /** One of several that share a long read, and so take turns at the members. */
+    TallyClient connectAnother(ClientProfile profile, int number) {
+        int own = profile.credential().app().member();
+        return connect(
+                profile,
+                ClientOptions.DEFAULT.withHome(
+                        (own + number) % profile.roster().members().size()));
+    }
+
+    private TallyClient connect(ClientProfile profile, ClientOptions usual) {
         Roster roster = profile.roster();
         var notices = new MemberNotices(roster);
-        ClientOptions options =
-                ClientOptions.DEFAULT.withRequestTimeout(timeout).withListener(notices);
+        ClientOptions options = usual.withRequestTimeout(timeout).withListener(notices);
 
         if (onlyMember != null) {
             options = options.withOnlyMember(memberNamed(roster, onlyMember));

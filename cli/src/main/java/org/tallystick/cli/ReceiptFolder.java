@@ -9,9 +9,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.config.SyncedFiles;
+import org.tallystick.ledger.roster.Roster;
 
-/** Where {@code tally publish} saves receipts. Many share a sync of the folder, and closing it syncs the last. */
+/** Where {@code tally publish} and {@code tally find} save receipts. Many share a sync of the folder, and closing it syncs the last. */
 final class ReceiptFolder implements Closeable {
     private static final int MAX_UNSYNCED = 1024;
 
@@ -32,16 +35,34 @@ final class ReceiptFolder implements Closeable {
         }
     }
 
+    /** A second search finds what the first has saved, though perhaps under another certificate. */
+    void saveUnlessThere(Receipt receipt, Roster roster) throws IOException {
+        Path usual = folder.resolve(nameOf(receipt) + ".receipt");
+        boolean isThere = Files.isRegularFile(usual)
+                && ProofFiles.check(Files.readAllBytes(usual), roster) instanceof FileVerdict.OfReceipt saved
+                && saved.isConclusive()
+                && saved.receipt().offset() == receipt.offset()
+                && saved.receipt().chainHash().equals(receipt.chainHash());
+        if (!isThere) {
+            save(receipt);
+        }
+    }
+
+    private String nameOf(Receipt receipt) {
+        return stem + "-" + receipt.partition() + "-" + receipt.offset();
+    }
+
     /** A receipt in the way may be all that proves a lost message, or another exchange's. Both are kept. */
     private Path write(Receipt receipt) throws IOException {
-        String name = stem + "-" + receipt.partition() + "-" + receipt.offset();
+        String name = nameOf(receipt);
         for (int copy = 1; ; copy++) {
             Path file = folder.resolve(name + (copy == 1 ? "" : "." + copy) + ".receipt");
             try {
                 Files.write(file, receipt.encode(), StandardOpenOption.CREATE_NEW);
                 if (copy > 1) {
-                    System.err.println(name + ".receipt was there already, and was left alone. The new receipt is "
-                            + file + ". If both are of this exchange, it has lost the earlier message.");
+                    System.err.println(
+                            name + ".receipt was there already, and was left alone. The new receipt is " + file
+                                    + ". If both are of this exchange and differ in their message, it has lost the earlier one.");
                 }
                 return file;
             } catch (FileAlreadyExistsException taken) {

@@ -48,7 +48,9 @@ final class SeatChangeBuilder {
 
     private static List<Change> change(
             Roster roster, int seat, Member holder, boolean keepsCredentials, List<SeatChange.Node> nodes) {
-        return List.of(new ChangeSeat(new SeatChange(roster.epoch() + 1, seat, holder, keepsCredentials, nodes)));
+        var change = new SeatChange(roster.epoch() + 1, seat, holder, keepsCredentials, nodes);
+        WeakenedFiles.warningFor(roster, change).ifPresent(System.err::println);
+        return List.of(new ChangeSeat(change));
     }
 
     private static int seatOf(Roster roster, String member) {

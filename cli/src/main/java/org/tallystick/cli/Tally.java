@@ -34,6 +34,7 @@ import picocli.CommandLine.Option;
             SubscribeCommand.class,
             LagCommand.class,
             GatewayCommand.class,
+            FindCommand.class,
             ReceiptCommand.class,
             VerifyCommand.class,
             AnchorCommand.class,
@@ -157,6 +158,6 @@ public final class Tally extends BareTally {
 
     static Throwable unwrap(Throwable failure) {
         Throwable cause = failure.getCause();
-        return failure instanceof CompletionException && cause != null ? cause : failure;
+        return failure instanceof CompletionException && cause != null ? unwrap(cause) : failure;
     }
 }

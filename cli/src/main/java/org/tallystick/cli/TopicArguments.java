@@ -3,12 +3,34 @@ package org.tallystick.cli;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
 
 /** Checks a command's topic and partition before any work starts. */
 final class TopicArguments {
     private TopicArguments() {}
+
+    /** The certified governance log says who may read, so a refusal needs no member's word. */
+    static Topic findReadable(TallyClient client, ClientProfile reader, String name, @Nullable Integer partition) {
+        Topic topic = find(client, name, partition);
+        AppId app = reader.credential().app();
+        String member = client.roster().memberName(app.member());
+        if (!topic.access().readers().includes(member, app.name())) {
+            throw new CommandException("Nothing was written, because " + member + "/" + app.name() + " may not read "
+                    + name + ". Its readers are " + topic.access().readers() + ".");
+        }
+        return topic;
+    }
+
+    /** With every partition that a quorum knows of. */
+    static Topic latest(TallyClient client, String name) {
+        return client.listTopics().join().topics().stream()
+                .filter(topic -> topic.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> client.topic(name).join());
+    }
 
     static Topic find(TallyClient client, String name, @Nullable Integer partition) {
         Names.require(name);

@@ -1,15 +1,20 @@
 package org.tallystick.cli;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.stream.Collectors;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.PeriodProof;
+import org.tallystick.client.offline.ProvenMessage;
 import org.tallystick.ledger.audit.ChainAudit;
-import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -27,24 +32,19 @@ final class VerdictText {
             "The message is logged, but its sender put a wrong signature on it. That this app published it"
                     + " is the quorum's word only, and the app can disown it. A topic made with --check-signatures takes no such message.";
 
-    private static final int MAX_SHOWN_BYTES = 1024;
-
     private VerdictText() {}
 
     static String of(Path file, FileVerdict verdict) {
-        String valid = "VALID  " + SafeText.printable(file) + "\n";
+        String valid = (verdict.isConclusive() ? "VALID  " : "NOT CONCLUSIVE  ") + SafeText.printable(file) + "\n";
         return switch (verdict) {
             case FileVerdict.Invalid invalid ->
                 "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(invalid.reason()) + ".";
-            case FileVerdict.OfReceipt of ->
-                valid
-                        + describe(of.receipt(), of.roster())
-                        + caveat(of.isConclusive())
-                        + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
+            case FileVerdict.OfReceipt of -> valid + describe(of.receipt(), of.roster()) + caveat(of.isConclusive());
             case FileVerdict.OfUnsignedReceipt of ->
                 "UNSIGNED  " + SafeText.printable(file) + "\n" + describe(of.receipt(), of.roster()) + "\n  " + UNSIGNED
                         + caveat(of.isConclusive());
             case FileVerdict.OfExport of -> valid + describe(of);
+            case FileVerdict.OfPeriod of -> valid + describe(of.period()) + caveat(of.isConclusive());
             case FileVerdict.OfEvidence of -> valid + describe(of.found());
         };
     }
@@ -56,7 +56,24 @@ final class VerdictText {
     }
 
     private static String caveat(boolean isConclusive) {
-        return isConclusive ? "" : "\n  " + RETIRED_KEYS;
+        return isConclusive
+                ? ""
+                : "\n  " + RETIRED_KEYS
+                        + " `tally anchor` renews a file that it has renewed before, or whose messages are still kept.";
+    }
+
+    static String describe(PeriodProof period) {
+        TopicLayout topic = period.topic();
+        return String.join(
+                "\n",
+                "  period        " + timesOf(period),
+                "  topic         " + topic.name() + ", with " + SafeText.count(topic.partitionCount(), "partition"),
+                "  it has        " + SafeText.count(period.messageCount(), "message"));
+    }
+
+    static String timesOf(PeriodProof period) {
+        return "from " + (period.sinceMillis() == 0 ? "the beginning" : Instant.ofEpochMilli(period.sinceMillis()))
+                + " until " + Instant.ofEpochMilli(period.untilMillis());
     }
 
     static String describe(FileVerdict.OfExport export) {
@@ -115,7 +132,7 @@ final class VerdictText {
         AppId app = receipt.publisher().app();
         return String.join(
                         "\n",
-                        "  message       " + valueOf(receipt),
+                        contentOf(ProvenMessage.of(receipt, roster)),
                         topicLine(receipt.provenance().placement(), receipt.partitionId()),
                         "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
                                 + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
@@ -143,20 +160,29 @@ final class VerdictText {
         }
     }
 
-    private static String valueOf(Receipt receipt) {
-        if (receipt.isSealed()) {
-            return "(encrypted; a reader can add its key with `tally open`)";
+    private static String contentOf(ProvenMessage message) {
+        if (message.isSealed()) {
+            return "  message       (encrypted; a reader can add its key with `tally open`)";
         }
-        byte[] value;
-        try {
-            value = receipt.content().value();
-        } catch (MalformedException e) {
-            return "(" + SafeText.count(receipt.record().length, "byte") + " that are not a record)";
+        Content content = message.content().orElse(null);
+        if (content == null) {
+            return "  not a record  " + SafeText.exact(message.record());
         }
-        if (value == null || value.length <= MAX_SHOWN_BYTES) {
-            return SafeText.exact(value);
+        var lines = new ArrayList<String>();
+        lines.add(content.value() == null ? "  no value" : "  message       " + SafeText.exact(content.value()));
+        if (content.key() != null) {
+            lines.add("  key           " + SafeText.exact(content.key()));
         }
-        return SafeText.exact(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... (" + SafeText.count(value.length, "byte")
-                + ")";
+        for (Header header : content.headers()) {
+            // Only the first bare = ends the name.
+            String name = SafeText.exact(header.name().getBytes(StandardCharsets.UTF_8))
+                    .replace("=", "\\=");
+            lines.add("  header        " + name + (header.value() == null ? "" : "=" + SafeText.exact(header.value())));
+        }
+        if (content.timestampMillis() != null) {
+            lines.add(
+                    "  timestamp     " + Instant.ofEpochMilli(content.timestampMillis()) + ", by the publisher's word");
+        }
+        return String.join("\n", lines);
     }
 }

@@ -61,6 +61,14 @@ final class PlacementIndex {
                 && entry.placements.getLast().placement.firstPartition() > partition;
     }
 
+    /** Empty if there is no such topic. */
+    synchronized List<Placement> of(String topic) {
+        Entry entry = byName.get(topic);
+        return entry == null
+                ? List.of()
+                : entry.placements.stream().map(Stated::placement).toList();
+    }
+
     /** Proves those of the topic's placements that this checkpoint of the governance log states, and none of a deleted one. */
     synchronized List<PlacementProof> prove(String topic, CertifiedCheckpoint latest) {
         Entry entry = byName.get(topic);

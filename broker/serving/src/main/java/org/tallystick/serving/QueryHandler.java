@@ -9,9 +9,12 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -28,6 +31,7 @@ final class QueryHandler {
     private final Shard shard;
     private boolean isAwaitingStatus;
     private boolean isAwaitingStandings;
+    private boolean isAwaitingEnds;
     private int accusations;
 
     QueryHandler(Session session) {
@@ -270,6 +274,41 @@ final class QueryHandler {
             heights.add(new PartitionHeight(partition, height));
         }
         return isSure ? new ToClient.Heads(query.id(), heights) : new ToClient.UnsureHeads(query.id(), heights);
+    }
+
+    /** The date is read first, so the heights cover all that had been attested by then. */
+    void answer(ToNode.EndsQuery query) {
+        long dateMillis = Math.max(0, shard.host.dateMillis());
+        var topic = new TopicLayout.Bare(shard.placements.of(query.topic()));
+        List<Integer> hosted = topic.placements().stream()
+                .flatMapToInt(Placement::partitions)
+                .filter(shard.heights::isHosted)
+                .boxed()
+                .toList();
+        long bytes = MemoryQuotas.SUBSCRIPTION_BYTES + (long) MemoryQuotas.ASKED_PARTITION_BYTES * hosted.size();
+        if (topic.placements().isEmpty()) {
+            fail(query.id(), 0, QueryError.UNKNOWN_PARTITION);
+        } else if (isAwaitingEnds || !session.quota.tryTake(bytes)) {
+            fail(query.id(), 0, QueryError.BUSY);
+        } else {
+            isAwaitingEnds = true;
+            shard.owedHeights.askWithoutWaiting(hosted, owed -> {
+                isAwaitingEnds = false;
+                session.quota.release(bytes);
+                List<Long> heights = hosted.stream()
+                        .map(partition -> Math.max(shard.heights.of(partition), owed.applyAsLong(partition)))
+                        .toList();
+                if (session.isRevoked() || !hosted.stream().allMatch(session::mayRead)) {
+                    fail(query.id(), 0, QueryError.FORBIDDEN);
+                } else if (!shard.mayAnswer() || heights.contains(Long.MAX_VALUE)) {
+                    fail(query.id(), 0, QueryError.UNAVAILABLE);
+                } else {
+                    var draft =
+                            new TopicEnds.Draft(topic.firstPartition(), topic.partitionCount(), dateMillis, heights);
+                    session.send(new ToClient.Ends(query.id(), shard.host.sign(draft, query.subject())));
+                }
+            });
+        }
     }
 
     void answer(ToNode.Watch watch) {

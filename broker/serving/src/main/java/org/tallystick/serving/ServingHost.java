@@ -11,6 +11,7 @@ import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -71,6 +72,9 @@ public interface ServingHost {
      * to that challenge and the answers. A connection has one unfinished.
      */
     void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then);
+
+    /** Signs it with the node's key. A connection has one question for that unfinished. */
+    TopicEnds sign(TopicEnds.Draft ends, Digest subject);
 
     /** Answers with its member's secret, and bounds that work for each member. Calls back once, on any thread. */
     default void answerWithSecret(AppId app, ToNode.KeyRequest request, Consumer<ToClient> then) {

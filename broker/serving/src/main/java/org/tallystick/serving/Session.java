@@ -90,6 +90,7 @@ public final class Session {
             case ToNode.PlacementQuery query -> queryHandler.answer(query);
             case ToNode.GrowthQuery query -> queryHandler.answer(query);
             case ToNode.StandingsQuery query -> queryHandler.answer(query);
+            case ToNode.EndsQuery query -> queryHandler.answer(query);
             case ToNode.KeyRequest query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.StandBy standBy -> {

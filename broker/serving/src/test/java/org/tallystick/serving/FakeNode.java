@@ -59,6 +59,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.AppId;
@@ -426,6 +427,18 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void withHeightsOwed(Consumer<IntToLongFunction> task) {
         task.accept(partition -> heightsOwed.getOrDefault(partition, 0L));
+    }
+
+    @Override
+    public TopicEnds sign(TopicEnds.Draft ends, Digest subject) {
+        return new TopicEnds(
+                0,
+                0,
+                ends.topic(),
+                ends.partitionCount(),
+                ends.dateMillis(),
+                ends.heights(),
+                new Signature(new byte[Signature.BYTES]));
     }
 
     @Override

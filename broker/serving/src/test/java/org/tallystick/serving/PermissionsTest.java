@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.KeyPass;
@@ -153,6 +154,7 @@ class PermissionsTest {
                 new ToNode.CheckpointQuery(4, SECRETS, 0),
                 new ToNode.Locate(5, SECRETS, 0),
                 new ToNode.LocateTime(6, SECRETS, 0),
+                new ToNode.EndsQuery(10, TOPIC, Accumulator.EMPTY_ROOT),
                 new ToNode.SequenceQuery(7, node.customs.publisher(), SECRETS));
         questions.forEach(client::ask);
         client.ask(new ToNode.HeadQuery(8, List.of(SECRETS)));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
@@ -210,6 +211,27 @@ class QueryHandlerTest {
         assertThat(client.received(ToClient.Answer.class))
                 .containsExactly(
                         new ToClient.HeadProof(2, 2, null, 0, true), new ToClient.Latest(1, 1, null, null, true));
+    }
+
+    @Test
+    void theWordOnATopicsEndsCoversWhatIsAttestedAndIsWithheldByANodeThatHasForgotten() {
+        node.certify(node.slice(node.customs, 2, 0, "a"));
+        node.syncAndRun();
+        node.heightsOwed.put(1, 3L);
+        client.ask(new ToNode.EndsQuery(1, "cargo", Accumulator.EMPTY_ROOT));
+        client.ask(new ToNode.EndsQuery(2, "cargo", Accumulator.EMPTY_ROOT));
+        client.ask(new ToNode.EndsQuery(3, "unheard-of", Accumulator.EMPTY_ROOT));
+        node.run();
+        node.heightsOwed.put(2, Long.MAX_VALUE);
+        client.ask(new ToNode.EndsQuery(4, "cargo", Accumulator.EMPTY_ROOT));
+        node.run();
+
+        assertThat(client.received(ToClient.Ends.class))
+                .extracting(answer -> answer.ends().heights())
+                .containsExactly(List.of(3L, 1L, 0L, 0L, 0L, 0L, 0L, 0L));
+        assertThat(client.received(ToClient.Failed.class))
+                .extracting(ToClient.Failed::problem)
+                .containsExactly(QueryError.BUSY, QueryError.UNKNOWN_PARTITION, QueryError.UNAVAILABLE);
     }
 
     /** CORE-1404. */

@@ -15,6 +15,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.ArchiveStamp;
 import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
@@ -170,6 +171,11 @@ public final class Governance {
     /** Puts an enacted recovery in the governance log. The record is long, so connect as a member's courier. */
     public CompletableFuture<ApprovedRecovery> record(ApprovedRecovery recovery) {
         return client.call(() -> driver.engine.admin().record(recovery));
+    }
+
+    /** Logs the hash of an archive for good, and completes with the height of its batch. It takes about 500 bytes of the app's share. */
+    public CompletableFuture<Long> stamp(ArchiveStamp stamp) {
+        return client.call(() -> driver.engine.admin().stamp(stamp));
     }
 
     private static int memberOf(SigningKey authority, Roster roster) {

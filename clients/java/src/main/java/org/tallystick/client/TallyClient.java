@@ -3,6 +3,7 @@ package org.tallystick.client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.audit.PeriodProver;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -36,9 +38,12 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.offline.PeriodProof;
+import org.tallystick.client.offline.ProvenMessage;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.RosterMemory;
+import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
@@ -51,6 +56,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.GroupTree;
@@ -391,6 +397,50 @@ public final class TallyClient implements AutoCloseable {
                 (group, member, question) -> call(() -> driver.engine.ask(group, member, question)),
                 System::nanoTime,
                 driver.engine.onlyMember());
+    }
+
+    /**
+     * The proof of which messages a topic has between two certified times, which exports can then show. It waits, so do not call it on a client's thread.
+     *
+     * @param firstOffsets as for {@link PeriodProver#prove}
+     */
+    public PeriodProof provePeriod(
+            Topic topic,
+            long sinceMillis,
+            long untilMillis,
+            Map<Integer, Long> firstOffsets,
+            Duration patience,
+            Auditor auditor)
+            throws InterruptedException {
+        List<PlacementProof> placements = topic.placements().stream()
+                .map(placement -> placementOf(new TopicPartition(topic.name(), placement.firstIndex()))
+                        .join())
+                .toList();
+        var times = new PeriodProver.Times() {
+            @Override
+            public long offsetAt(TopicPartition partition, long timeMillis) {
+                return TallyClient.this.offsetAt(partition, timeMillis).join();
+            }
+
+            @Override
+            public Optional<CertifiedHeader> batchOf(TopicPartition partition, long offset) {
+                return receiptOfLogged(partition, offset)
+                        .join()
+                        .map(receipt -> receipt.proof().batch());
+            }
+        };
+        return auditor.periodProver(placements, times, new AuditReport())
+                .prove(sinceMillis, untilMillis, firstOffsets, patience);
+    }
+
+    /**
+     * The key of one sealed message, which opens no other. Ask only for one from a conclusive file, since a forged one could pass
+     * another message off as itself. It fails with {@link Failure#UNREADABLE} if the message was sealed wrongly.
+     */
+    public CompletableFuture<byte[]> keyOf(ProvenMessage message) {
+        return call(() -> driver.engine
+                .encryption()
+                .keyOf(message.place(), message.offset(), message.record(), message.origin()));
     }
 
     /** Hands evidence to every member of its group, and says how many have taken it. */

@@ -1,6 +1,8 @@
 package org.tallystick.config;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -26,15 +28,31 @@ public final class AtomicFile {
      * one that root has rewritten would be closed to its node.
      */
     public static void write(Path file, byte[] content, String permissions) throws IOException {
-        write(file, content, permissions, false);
+        write(file, out -> out.write(content), permissions, false);
     }
 
     /** Like {@link #write}, but a file that exists keeps its mode and its access list too, so whoever could read it still can. */
     public static void writeKeepingAccess(Path file, byte[] content, String permissionsIfNew) throws IOException {
-        write(file, content, permissionsIfNew, Files.exists(file));
+        write(file, out -> out.write(content), permissionsIfNew, Files.exists(file));
     }
 
-    private static void write(Path file, byte[] content, String permissions, boolean keepsAccess) throws IOException {
+    /** Writes all of a file's bytes. If it throws, the old file stays. */
+    public interface Filler {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    /** For a file of any size. One that exists keeps its mode. */
+    public static void write(Path file, Filler content, String permissionsIfNew) throws IOException {
+        boolean keepsMode = Files.exists(file)
+                && file.getFileSystem().supportedFileAttributeViews().contains("posix");
+        write(
+                file,
+                content,
+                keepsMode ? PosixFilePermissions.toString(Files.getPosixFilePermissions(file)) : permissionsIfNew,
+                false);
+    }
+
+    private static void write(Path file, Filler content, String permissions, boolean keepsAccess) throws IOException {
         boolean exists = Files.exists(file);
         Path target = exists ? file.toRealPath() : file;
         Path folder = SyncedFiles.createFolders(JsonFile.folderOf(target));
@@ -47,7 +65,9 @@ public final class AtomicFile {
                 // The copy of a read-only file must be written first.
                 Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(FOR_OWNER));
             }
-            Files.write(draft, content);
+            try (var out = new BufferedOutputStream(Files.newOutputStream(draft), 1 << 16)) {
+                content.writeTo(out);
+            }
             try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
                 if (isPosix) {
                     Files.setPosixFilePermissions(

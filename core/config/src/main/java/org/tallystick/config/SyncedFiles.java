@@ -40,7 +40,7 @@ public final class SyncedFiles {
     }
 
     /** Windows cannot open a folder. */
-    static void syncFolder(Path folder) throws IOException {
+    public static void syncFolder(Path folder) throws IOException {
         if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
             force(folder, StandardOpenOption.READ);
         }

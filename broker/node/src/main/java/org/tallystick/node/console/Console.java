@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,6 +67,7 @@ public final class Console {
     private final LeaderCache leaders;
     private final GovernanceView governanceView;
     private final ChainPages chainPages;
+    private final MessageCounts messageCounts;
 
     public Console(Seat seat, ConsoleAccess consoleAccess, List<Address> ownAddresses, Sources sources) {
         this.seat = seat;
@@ -74,6 +76,7 @@ public final class Console {
         leaders = new LeaderCache(sources.replica);
         governanceView = new GovernanceView(seat, sources.history);
         chainPages = new ChainPages(sources.history, sources.roster, consoleAccess);
+        messageCounts = new MessageCounts(sources.history);
     }
 
     public void addTo(HttpRoutes routes) {
@@ -87,7 +90,9 @@ public final class Console {
                 .getLocally("/console/overview", this::overview)
                 .getLocally("/console/nodes", _ -> nodes())
                 .getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
-                .getLocally("/console/chain", uri -> fromStore(() -> chain(uri)))
+                .getLocally(
+                        "/console/chain", uri -> fromStore(() -> ifReadable(uri, partition -> chain(partition, uri))))
+                .getLocally("/console/counts", uri -> fromStore(() -> ifReadable(uri, this::countsBeside)))
                 .getLocally("/console/evidence", _ -> cases())
                 .getLocally(EVIDENCE, uri -> caseFile(uri.getPath().substring(EVIDENCE.length())));
     }
@@ -118,7 +123,16 @@ public final class Console {
         return json(times.since(number(uri, "since").orElse(0L)));
     }
 
-    private Response chain(URI uri) {
+    private Response chain(int partition, URI uri) {
+        return json(chainPages.upTo(partition, number(uri, "upTo").orElse(Long.MAX_VALUE)));
+    }
+
+    /** For all of that partition's topic that this group hosts. */
+    private Response countsBeside(int partition) {
+        return json(messageCounts.of(governanceView.hostedBeside(partition)));
+    }
+
+    private Response ifReadable(URI uri, IntFunction<Response> answer) {
         Optional<Integer> partition =
                 number(uri, "partition").filter(id -> id <= Integer.MAX_VALUE).map(Long::intValue);
         if (partition.isEmpty()) {
@@ -136,7 +150,7 @@ public final class Console {
                     "The console may not read this partition. It reads only topics whose readers include "
                             + sources.roster.get().memberName(seat.member()) + "/" + GovernanceView.APP + ".");
         }
-        return json(chainPages.upTo(partition.get(), number(uri, "upTo").orElse(Long.MAX_VALUE)));
+        return answer.apply(partition.get());
     }
 
     private Response cases() {

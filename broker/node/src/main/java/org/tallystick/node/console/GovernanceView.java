@@ -107,6 +107,14 @@ final class GovernanceView {
                 || catalog.topicOf(partition).filter(this::mayRead).isPresent();
     }
 
+    /** Those of that partition's topic in this group. */
+    synchronized List<Integer> hostedBeside(int partition) {
+        return catalog.topicOf(partition).stream()
+                .flatMap(topic -> topic.placements().stream())
+                .flatMap(placement -> placement.partitionsIn(seat.groupId()).boxed())
+                .toList();
+    }
+
     private boolean mayRead(Topic topic) {
         String member = catalog.roster().memberName(seat.member());
         return !topic.isDeleted() && topic.access().readers().includes(member, APP);

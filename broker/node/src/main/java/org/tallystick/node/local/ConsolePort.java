@@ -7,7 +7,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.roster.Address;
@@ -28,6 +32,7 @@ public final class ConsolePort implements AutoCloseable {
     private final ServerSocket listener;
     private final List<Address> nodes;
     private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+    private final Set<Socket> browsers = ConcurrentHashMap.newKeySet();
     private volatile int inUse;
 
     private ConsolePort(ServerSocket listener, List<Address> nodes) {
@@ -44,6 +49,7 @@ public final class ConsolePort implements AutoCloseable {
                 .toList();
         var port = new ConsolePort(listen(wantedPort), nodes);
         Thread.ofVirtual().name("console").start(port::acceptAll);
+        Thread.ofVirtual().name("console-return").start(port::returnToTheFirst);
         return port;
     }
 
@@ -77,7 +83,27 @@ public final class ConsolePort implements AutoCloseable {
         }
     }
 
+    /** Only the first member's console may read the topics of the exchange's default app. A browser keeps its connections unless they end. */
+    private void returnToTheFirst() {
+        while (!listener.isClosed()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CONNECT_MILLIS));
+            if (inUse != 0 && answers(nodes.getFirst())) {
+                inUse = 0;
+                List.copyOf(browsers).forEach(ConsolePort::hangUp);
+            }
+        }
+    }
+
+    private static void hangUp(Socket browser) {
+        try {
+            browser.close();
+        } catch (IOException e) {
+            // It is gone already.
+        }
+    }
+
     private void serve(Socket browser) {
+        browsers.add(browser);
         try (browser;
                 Socket node = firstThatAnswers()) {
             Thread.ofVirtual().start(() -> copy(browser, node));
@@ -85,6 +111,7 @@ public final class ConsolePort implements AutoCloseable {
         } catch (IOException e) {
             // The page says that it gets no answer, and asks again.
         } finally {
+            browsers.remove(browser);
             room.release();
         }
     }

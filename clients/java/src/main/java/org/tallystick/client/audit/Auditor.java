@@ -137,11 +137,22 @@ public final class Auditor {
                 .writeTo(out, provenHeight(log, report));
     }
 
-    private interface Task {
-        void run(AuditedLog log) throws InterruptedException;
+    /** Gathers the proof of a period. */
+    public PeriodProver periodProver(List<PlacementProof> placements, PeriodProver.Times times, AuditReport report) {
+        return new PeriodProver(this, placements, times, report);
     }
 
-    private static void forEach(List<AuditedLog> logs, Task task) throws InterruptedException {
+    /** Ties old certificates to the present keys. */
+    public AnchorFetcher anchors(AuditReport report) {
+        return new AnchorFetcher(this, report);
+    }
+
+    public interface Task {
+        void run(AuditedLog log) throws IOException, InterruptedException;
+    }
+
+    /** Runs it for several logs at once. A failure is the cause of a {@link CompletionException}. */
+    public static void forEach(List<AuditedLog> logs, Task task) throws InterruptedException {
         ExecutorService threads = Executors.newFixedThreadPool(LOGS_AT_ONCE);
         try {
             List<Callable<AuditedLog>> tasks = logs.stream()
@@ -165,6 +176,16 @@ public final class Auditor {
      * lies above it, and that there has been no further recovery.
      */
     private long provenHeight(AuditedLog log, AuditReport report) throws InterruptedException {
+        return heightOf(provenHead(log, report));
+    }
+
+    private static long heightOf(@Nullable CertifiedHeader head) {
+        return head == null ? 0 : head.header().height();
+    }
+
+    /** Null if the log is empty. */
+    @Nullable
+    CertifiedHeader provenHead(AuditedLog log, AuditReport report) throws InterruptedException {
         var group = roster().group(log.group());
         var named = new ArrayList<Integer>();
         var heads = new TreeMap<Integer, CertifiedHeader>();
@@ -190,20 +211,21 @@ public final class Auditor {
             }
         }
         if (refusal != null && isClosed.test(log)) {
-            return 0;
+            return null;
         }
         int answers = named.size();
         int proven = recoveryOf(log).number();
-        long height = highestKept(log, heads, report);
+        CertifiedHeader highest = highestKept(log, heads, report);
         if (answers < group.quorum()) {
             report.onUnconfirmed("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
-                    + Objects.toString(refusal, "no answer") + "), so it may go on beyond height " + height + ".");
+                    + Objects.toString(refusal, "no answer") + "), so it may go on beyond height " + heightOf(highest)
+                    + ".");
         } else if (named.stream().filter(number -> number <= proven).count() < group.quorum()) {
             report.onUnconfirmed(
                     "In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
                             + " gave up may pass for the log. Try again once they have all enacted it.");
         }
-        return height;
+        return highest;
     }
 
     /** A new topic is listed a moment before its nodes have its partitions. All such logs share one wait. */
@@ -241,13 +263,14 @@ public final class Auditor {
         return recoveries.of(log.certifier());
     }
 
-    private long highestKept(AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {
-        long height = 0;
+    private @Nullable CertifiedHeader highestKept(
+            AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {
+        CertifiedHeader highest = null;
         for (var head : heads.entrySet()) {
             try {
                 requireNotLost(log, head.getValue().certificate());
-                if (!mayBeLost(log, head.getValue().certificate())) {
-                    height = Math.max(height, head.getValue().header().height());
+                if (!mayBeLost(log, head.getValue().certificate()) && heightOf(head.getValue()) > heightOf(highest)) {
+                    highest = head.getValue();
                 }
             } catch (MemberCopy.Flaw flaw) {
                 onFlaw(log, head.getKey(), flaw, report);
@@ -256,7 +279,7 @@ public final class Auditor {
                         .put(head.getKey(), head.getValue().header().height());
             }
         }
-        return height;
+        return highest;
     }
 
     private CertifiedHeader verified(AuditedLog log, CertifiedHeader proof) throws MemberCopy.Flaw {
@@ -267,6 +290,32 @@ public final class Auditor {
         } catch (InvalidProofException e) {
             throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
         }
+    }
+
+    /** Each member's latest checkpoint that keys in use have certified and no recovery has lost. Ask for the {@link #provenHead} first. */
+    List<ToClient.LatestCheckpoint> checkpointsOf(AuditedLog log, long provenHeight, AuditReport report) {
+        var found = new ArrayList<ToClient.LatestCheckpoint>();
+        for (int member : membersFor(log)) {
+            try {
+                if (await(log, member, id -> new ToNode.CheckpointQuery(id, log.partition(), provenHeight))
+                                instanceof ToClient.LatestCheckpoint latest
+                        && latest.proof() != null
+                        && !mayBeLost(log, latest.proof().batch().certificate())) {
+                    log.checkHolds(latest.proof().batch().header());
+                    verifierOf(log).verify(latest.proof());
+                    found.add(latest);
+                }
+            } catch (InvalidProofException e) {
+                onFlaw(
+                        log,
+                        member,
+                        new MemberCopy.Flaw("cannot prove its checkpoint: " + e.getMessage(), false),
+                        report);
+            } catch (MemberCopy.Flaw flaw) {
+                onFlaw(log, member, flaw, report);
+            }
+        }
+        return found;
     }
 
     /** 0 unless that member has shown a lost head. */

@@ -28,6 +28,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.ArchiveStamp;
 import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
@@ -172,6 +173,16 @@ public final class AdminEngine {
                 "recovery",
                 catalog -> catalog.recoveries().of(recovery.plan()),
                 catalog -> recovery.objectionToListingIn(catalog.roster()));
+    }
+
+    /** Completes with the height of its batch. */
+    public CompletableFuture<Long> stamp(ArchiveStamp record) {
+        var result = new CompletableFuture<Long>();
+        governance.readAll(
+                Assurance.QUORUM,
+                (catalog, isConfirmed) -> logCommand(record, result, (after, height) -> result.complete(height)),
+                result::completeExceptionally);
+        return result;
     }
 
     private static boolean isLastWord(MotionVote vote, Decision decision) {

@@ -20,6 +20,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
@@ -177,19 +178,31 @@ public final class EncryptionEngine {
 
     /** The receipt with the key of its one message. */
     public CompletableFuture<Receipt> open(Receipt receipt) {
-        return findWith(receipt.topicPartition())
+        return findWith(receipt.topicPartition()).thenCompose(topic -> {
+            if (!topic.isEncrypted()) {
+                return CompletableFuture.completedFuture(receipt);
+            }
+            requireLogged(receipt, topic);
+            return keyOf(receipt.topicPartition(), receipt.offset(), receipt.record(), receipt.origin())
+                    .thenApply(receipt::openedWith);
+        });
+    }
+
+    /** The key that opens this one record of an encrypted topic. */
+    public CompletableFuture<byte[]> keyOf(TopicPartition place, long offset, byte[] sealed, RecordOrigin origin) {
+        return findWith(place)
                 .thenCompose(topic -> {
-                    if (!topic.isEncrypted()) {
-                        return CompletableFuture.completedFuture(receipt);
+                    if (!topic.isEncrypted() || topic.indexOf(origin.partitionId()) != place.partition()) {
+                        throw new ClientException(
+                                Failure.NO_SUCH_TOPIC, "A recovery has lost the topic " + place.topic() + ".");
                     }
-                    requireLogged(receipt, topic);
-                    SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(receipt.record()));
+                    SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(sealed));
                     KeyWatch watch = topics.keysOf(topic);
                     var ready = new CompletableFuture<TopicKeys>();
                     if (watch.keys().lacksKeyOf(record)) {
                         watch.awaitKey(
                                 record,
-                                topic.groupOf(receipt.partition()),
+                                topic.groupOf(place.partition()),
                                 routes.requestDeadline(),
                                 () -> true,
                                 error -> {
@@ -202,14 +215,18 @@ public final class EncryptionEngine {
                     } else {
                         ready.complete(watch.keys());
                     }
-                    return ready.thenApply(keys -> receipt.openedWith(keys.messageKey(record, receipt.origin())));
+                    return ready.thenApply(keys -> {
+                        byte[] key = keys.messageKey(record, origin);
+                        record.open(key, origin);
+                        return key;
+                    });
                 })
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         error.getCause() instanceof MalformedException why
                                 ? new ClientException(
                                         Failure.UNREADABLE,
-                                        "The message at offset " + receipt.offset() + " of " + receipt.topicPartition()
-                                                + " cannot be opened: " + why.getMessage() + ".")
+                                        "The message at offset " + offset + " of " + place + " cannot be opened: "
+                                                + why.getMessage() + ".")
                                 : error));
     }
 

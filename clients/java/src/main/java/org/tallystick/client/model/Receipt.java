@@ -23,6 +23,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
@@ -42,6 +43,9 @@ public record Receipt(
         Provenance provenance, byte[] record, MerklePath path, SliceProof proof, byte @Nullable [] messageKey)
         implements Encodable {
     private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    /** Begins a file that {@code tally anchor} has renewed. */
+    public static final String RENEWED_LINE = "tallystick-renewed-1\n";
+
     private static final String WRONG_SIGNATURE = "the publisher's signature is wrong";
 
     public Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) {
@@ -224,13 +228,18 @@ public record Receipt(
 
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
     public Receipt anchoredBy(Anchor anchor, PlacementProof placement, Roster roster) {
+        return provenBy(proof.batch().certificate().with(anchor), placement, roster);
+    }
+
+    /** The same receipt, with other proofs of its batch and its topic. */
+    public Receipt provenBy(QuorumProof certificate, PlacementProof placement, Roster roster) {
         CertifiedHeader batch = proof.batch();
         var anchored = new SliceProof(
                 proof.header(),
                 proof.authorship(),
                 proof.recordsBefore(),
                 proof.path(),
-                new CertifiedHeader(batch.chain(), batch.certificate().with(anchor)));
+                new CertifiedHeader(batch.chain(), certificate));
         return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored, messageKey);
     }
 
@@ -286,9 +295,12 @@ public record Receipt(
         }
     }
 
-    /** Reads what {@link #encode} wrote, without verifying it. */
+    /** Reads what {@link #encode} wrote, without verifying it. It leaves out a renewal, which only {@code ProofFiles.check} counts. */
     public static Receipt decode(byte[] file) {
         return ByteReader.decode(file, in -> {
+            if (in.skipIfNext(RENEWED_LINE.getBytes(StandardCharsets.US_ASCII))) {
+                in.skipBytes(file.length);
+            }
             MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
             Provenance provenance = Provenance.read(in);
             byte[] record = in.bytes(Limits.MAX_RECORD_BYTES);

@@ -1,19 +1,21 @@
 package org.tallystick.client.offline;
 
-import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import org.tallystick.client.model.SealedRecord;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
@@ -25,41 +27,50 @@ final class ExportReader {
     private static final int REMEMBERED_SIGNATURES = 1 << 14;
 
     private final InputStream in;
-    private final LongConsumer onProgress;
+    private final PartReader parts;
+    private final ProofFiles.Listener listener;
+    private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
 
-    private long position;
     /** Where the thing that is being checked begins in the file. */
     private long subjectAt;
 
     private String subject = "the proof of its topic and its keys";
 
-    ExportReader(InputStream in, LongConsumer onProgress) {
+    ExportReader(InputStream in, ProofFiles.Listener listener) {
         this.in = in;
-        this.onProgress = onProgress;
+        this.listener = listener;
+        parts = new PartReader(in);
     }
 
     FileVerdict.OfExport verify(Roster roster) throws IOException, InvalidProofException {
         ChainAudit audit = null;
         try {
-            take(ExportWriter.FIRST_LINE.length());
+            parts.take(ExportWriter.FIRST_LINE.length());
             Provenance provenance = ByteReader.decode(nextPart(), Provenance::read);
             subject = "its first batch";
+            Roster latest = roster;
             boolean isPlacedConclusively = false;
             for (byte[] part = nextPart(); part.length > 0; part = nextPart()) {
                 CertifiedRange range = decode(part);
                 if (audit == null) {
                     Verifier verifier = provenance.verify(roster, range.first().header());
+                    latest = verifier.roster();
                     isPlacedConclusively = provenance.isConclusive(verifier);
-                    audit = new ChainAudit(() -> verifier, new SignatureCache(REMEMBERED_SIGNATURES), null);
+                    audit = new ChainAudit(() -> verifier, signatures, null);
                 }
-                add(audit, range, position - part.length);
+                add(audit, range, parts.position() - part.length);
                 subject = "what follows " + ChainAudit.placeOf(range.last().header());
-                onProgress.accept(position);
+                if (listener.wantsMessages()) {
+                    for (Batch batch : range.batches()) {
+                        tellOf(batch, provenance.placement(), latest);
+                    }
+                }
+                listener.onProgress(parts.position());
             }
             if (audit == null) {
                 throw new InvalidProofException("the export is empty");
             }
-            check(in.read() < 0, "there are bytes after the export's end, at byte " + position);
+            check(in.read() < 0, "there are bytes after the export's end, at byte " + parts.position());
             ChainAudit.Extent extent = Objects.requireNonNull(audit.extent());
             return new FileVerdict.OfExport(
                     provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
@@ -69,6 +80,22 @@ final class ExportReader {
             throw audit == null || e instanceof UnknownVersionException
                     ? InvalidProofException.unreadable(where, e)
                     : new InvalidProofException("the file is damaged" + where + ": " + e.getMessage());
+        }
+    }
+
+    private void tellOf(Batch batch, Placement placement, Roster roster) throws IOException {
+        var place = new TopicPartition(placement.topic(), placement.indexOf(batch.partition()));
+        BatchHeader header = batch.header();
+        long offset = batch.firstOffset();
+        for (Slice slice : batch.slices()) {
+            String member = roster.memberNameIn(batch.epoch(), slice.member());
+            boolean isSigned = slice.authorship().isSigned(roster.exchange(), slice.header(), signatures);
+            long sequence = slice.firstSequence();
+            for (byte[] record : slice.records().toList()) {
+                boolean isSealed = placement.isEncrypted() && SealedRecord.isSealed(record);
+                listener.onMessage(new ProvenMessage(
+                        place, offset++, header, member, slice.publisher(), sequence++, record, isSealed, isSigned));
+            }
         }
     }
 
@@ -92,7 +119,7 @@ final class ExportReader {
     /** Reads the part again, batch by batch, so that the subject is the one that fails. */
     private void findDamageIn(byte[] part) {
         var reader = new ByteReader(part);
-        long partAt = position - part.length;
+        long partAt = parts.position() - part.length;
         for (int batches = reader.u32(); batches > 0; batches--) {
             subjectAt = partAt + reader.position();
             subject = ChainAudit.placeOf(BatchHeader.read(new ByteReader(part, reader.position(), reader.remaining())));
@@ -103,16 +130,7 @@ final class ExportReader {
     }
 
     private byte[] nextPart() throws IOException {
-        subjectAt = position;
-        int length = ByteReader.decode(take(Integer.BYTES), ByteReader::u32);
-        require(length <= ProofFiles.MAX_BYTES, "a part is too long");
-        return take(length);
-    }
-
-    private byte[] take(int length) throws IOException {
-        byte[] bytes = in.readNBytes(length);
-        require(bytes.length == length, "the file ends too early");
-        position += length;
-        return bytes;
+        subjectAt = parts.position();
+        return parts.next();
     }
 }

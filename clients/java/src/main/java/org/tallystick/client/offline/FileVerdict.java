@@ -10,6 +10,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 
 /** What a file proves. */
@@ -21,6 +22,20 @@ public sealed interface FileVerdict {
         return !(this instanceof Invalid || this instanceof OfUnsignedReceipt);
     }
 
+    /** False if it is invalid, or if whoever has obtained retired keys could have made it. */
+    boolean isConclusive();
+
+    /** A receipt whose message is logged, under a right signature or a wrong one. */
+    sealed interface WithReceipt extends FileVerdict {
+        Receipt receipt();
+
+        Roster roster();
+
+        default ProvenMessage message() {
+            return ProvenMessage.of(receipt(), roster());
+        }
+    }
+
     default String toJson() {
         return new ObjectMapper().valueToTree(fields()).toString();
     }
@@ -30,6 +45,15 @@ public sealed interface FileVerdict {
      * @param mayBeSound whether it may take only another release or a later roster to verify it
      */
     record Invalid(String reason, boolean mayBeSound) implements FileVerdict {
+        static Invalid of(InvalidProofException flaw) {
+            return new Invalid(String.valueOf(flaw.getMessage()), flaw.mayBeSound());
+        }
+
+        @Override
+        public boolean isConclusive() {
+            return false;
+        }
+
         @Override
         public Map<String, Object> fields() {
             return inOrder("valid", false, "reason", reason);
@@ -37,7 +61,7 @@ public sealed interface FileVerdict {
     }
 
     /** @param roster with any changes that the receipt proves */
-    record OfReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements FileVerdict {
+    record OfReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements WithReceipt {
         @Override
         public Map<String, Object> fields() {
             PublisherId publisher = receipt.publisher();
@@ -65,7 +89,7 @@ public sealed interface FileVerdict {
     }
 
     /** The message is logged, but under a wrong signature, so who published it is the quorum's word only. */
-    record OfUnsignedReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements FileVerdict {
+    record OfUnsignedReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements WithReceipt {
         @Override
         public Map<String, Object> fields() {
             Map<String, Object> fields = new OfReceipt(receipt, roster, isConclusive).fields();
@@ -93,7 +117,35 @@ public sealed interface FileVerdict {
         }
     }
 
+    /** It says which messages the period has. Only exports can show them. */
+    record OfPeriod(PeriodProof period, boolean isConclusive) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            Map<String, Object> fields =
+                    valid("period", isConclusive, period.topic().firstPartition());
+            fields.put("topic", period.topic().name());
+            fields.put("sinceMillis", Long.toString(period.sinceMillis()));
+            fields.put("untilMillis", Long.toString(period.untilMillis()));
+            fields.put(
+                    "partitions",
+                    period.stretches().stream().map(OfPeriod::fieldsOf).toList());
+            return fields;
+        }
+
+        private static Map<String, Object> fieldsOf(PeriodProof.Stretch stretch) {
+            Map<String, Object> fields =
+                    inOrder("partitionId", stretch.partitionId(), "firstOffset", Long.toString(stretch.firstOffset()));
+            fields.put("nextOffset", Long.toString(stretch.nextOffset()));
+            return fields;
+        }
+    }
+
     record OfEvidence(ProvenOffence found) implements FileVerdict {
+        @Override
+        public boolean isConclusive() {
+            return found.isConclusive();
+        }
+
         @Override
         public Map<String, Object> fields() {
             Map<String, Object> fields = valid("evidence", found.isConclusive(), found.partition());

@@ -22,8 +22,22 @@ public final class ProofFiles {
     static final int MAX_BYTES = 32 * Limits.MIB;
 
     private static final String RECEIPT_LINE = "tallystick-receipt-1\n";
-    private static final Pattern ANY_FIRST_LINE = Pattern.compile("(tallystick-(?:receipt|export|evidence)-[0-9]+)\n");
+    private static final Pattern ANY_FIRST_LINE =
+            Pattern.compile("(tallystick-(?:receipt|export|evidence|period|renewed)-[0-9]+)\n");
     private static final int LONGEST_LINE_BYTES = 32;
+
+    /** Hears of an export while it is being checked. Only the verdict says whether what it has heard counts. */
+    public interface Listener {
+        Listener NONE = new Listener() {};
+
+        default void onProgress(long checkedBytes) {}
+
+        default boolean wantsMessages() {
+            return false;
+        }
+
+        default void onMessage(ProvenMessage message) throws IOException {}
+    }
 
     private ProofFiles() {}
 
@@ -41,15 +55,35 @@ public final class ProofFiles {
      * @param onProgress hears how many bytes have been checked
      */
     public static FileVerdict check(InputStream file, Roster roster, LongConsumer onProgress) throws IOException {
+        return checkTelling(file, roster, new Listener() {
+            @Override
+            public void onProgress(long checkedBytes) {
+                onProgress.accept(checkedBytes);
+            }
+        });
+    }
+
+    public static FileVerdict checkTelling(InputStream file, Roster roster, Listener listener) throws IOException {
         var in = new BufferedInputStream(file);
+        try {
+            Renewal renewal = Renewal.readFrom(in);
+            return renewal == null ? checkOriginal(in, roster, listener) : renewal.judge(in, roster, listener);
+        } catch (InvalidProofException e) {
+            return FileVerdict.Invalid.of(e);
+        }
+    }
+
+    static FileVerdict checkOriginal(BufferedInputStream in, Roster roster, Listener listener) throws IOException {
         String start = peekAtStart(in);
         try {
             if (start.startsWith(RECEIPT_LINE)) {
                 return checkReceipt(whole(in), roster);
+            } else if (start.startsWith(PeriodProof.FIRST_LINE)) {
+                return PeriodProof.decode(whole(in)).verify(roster);
             } else if (start.startsWith(ProvenOffence.FIRST_LINE)) {
                 return new FileVerdict.OfEvidence(ProvenOffence.fromFile(whole(in), roster));
             } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
-                return new ExportReader(in, onProgress).verify(roster);
+                return new ExportReader(in, listener).verify(roster);
             }
             Matcher other = ANY_FIRST_LINE.matcher(start);
             return other.lookingAt()
@@ -57,18 +91,18 @@ public final class ProofFiles {
                             "the file is of a version that this release cannot read: " + other.group(1), true)
                     : new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence", false);
         } catch (InvalidProofException e) {
-            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.mayBeSound());
+            return FileVerdict.Invalid.of(e);
         }
     }
 
-    /** Whether it begins like a receipt, an export or evidence, of any version. */
+    /** Whether it begins like one of these files, of any version. */
     public static boolean beginsLikeOne(InputStream file) throws IOException {
         return ANY_FIRST_LINE
                 .matcher(peekAtStart(new BufferedInputStream(file)))
                 .lookingAt();
     }
 
-    private static String peekAtStart(BufferedInputStream in) throws IOException {
+    static String peekAtStart(BufferedInputStream in) throws IOException {
         in.mark(LONGEST_LINE_BYTES);
         String start = new String(in.readNBytes(LONGEST_LINE_BYTES), StandardCharsets.ISO_8859_1);
         in.reset();

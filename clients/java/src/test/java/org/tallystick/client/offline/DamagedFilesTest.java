@@ -18,6 +18,7 @@ class DamagedFilesTest {
     private static final List<String> EXHAUSTED = List.of(
             "receipts/through-descendants.receipt",
             "exports/whole-log.export",
+            "periods/one-batch.period",
             "evidence/fork-at-two-heights.evidence");
 
     @Test

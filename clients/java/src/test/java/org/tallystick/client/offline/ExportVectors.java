@@ -119,7 +119,7 @@ final class ExportVectors extends ProofVector.Maker {
         return vectors;
     }
 
-    private static byte[] export(ProofFactory exchange, CertifiedRange... ranges) {
+    static byte[] export(ProofFactory exchange, CertifiedRange... ranges) {
         return export(exchange.provenance(), ranges);
     }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
@@ -286,6 +287,12 @@ final class ProofFactory {
         view = LeaderSchedule.firstViewOf(1, authorities.size());
         changeSeat(0, "newcomer");
         return kept;
+    }
+
+    /** The next batch of the governance log, with that record. It has no effect on this exchange. */
+    Batch command(Encodable record) {
+        return batch(
+                governance, slice(Catalog.GOVERNANCE_PARTITION, governance.nextOffset(), List.of(record.encode())));
     }
 
     /** Charters a group, which signs from then on. */

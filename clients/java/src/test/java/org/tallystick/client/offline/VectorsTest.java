@@ -41,6 +41,12 @@ class VectorsTest {
         new EvidenceVectors()
                 .make()
                 .forEach(proofVector -> all.put("evidence/" + proofVector.name() + ".evidence", proofVector));
+        new PeriodVectors()
+                .make()
+                .forEach(proofVector -> all.put("periods/" + proofVector.name() + ".period", proofVector));
+        new RenewalVectors()
+                .make()
+                .forEach(proofVector -> all.put("renewed/" + proofVector.name() + ".renewed", proofVector));
         return all;
     }
 

@@ -6,7 +6,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -33,12 +33,12 @@ public record AuditedLog(int group, int partition, String name) {
         return partition == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : group;
     }
 
-    public static AuditedLog of(Topic topic, int index) {
+    public static AuditedLog of(TopicLayout topic, int index) {
         int id = topic.partitionId(index);
         return new AuditedLog(topic.groupOf(index), id, topic.name() + "/" + index + " (partition ID " + id + ")");
     }
 
-    public static List<AuditedLog> allOf(Topic topic) {
+    public static List<AuditedLog> allOf(TopicLayout topic) {
         return IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> of(topic, index))
                 .toList();

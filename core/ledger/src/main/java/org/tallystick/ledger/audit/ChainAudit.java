@@ -13,6 +13,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
@@ -21,10 +22,12 @@ public final class ChainAudit {
     /**
      * What has been verified.
      *
+     * @param certificate that of the last batch
      * @param unsignedRecords those whose publisher's signature is wrong. They are in the log, but can be disowned.
      * @param isConclusive false if it rests on retired keys alone
      */
-    public record Extent(BatchHeader first, ChainHead last, long unsignedRecords, boolean isConclusive) {
+    public record Extent(
+            BatchHeader first, ChainHead last, QuorumProof certificate, long unsignedRecords, boolean isConclusive) {
         public long records() {
             return last.nextOffset() - first.firstOffset();
         }
@@ -76,7 +79,7 @@ public final class ChainAudit {
             unsigned += slice.unsignedRecords;
         }
         head = range.last().head();
-        extent = new Extent(first, head, unsigned, isConclusive);
+        extent = new Extent(first, head, range.certificate(), unsigned, isConclusive);
     }
 
     /** Returns false if it is good only on the word of retired keys. */

@@ -31,6 +31,8 @@ public enum SignaturePurpose {
     KEY_PASS("key-pass"),
     /** A node's word on its own state, in answer to clients' nonces. */
     STANDING("standing"),
+    /** A node's word on how far a topic had come. */
+    ENDS("ends"),
     /** Never sent. An app signs to draw a nonce that nobody else can foresee. */
     NONCE("nonce"),
     /** A node's or app's word that a TLS key is its own. */

@@ -146,6 +146,7 @@ public final class Catalog implements EndedRows.Decisions {
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);
             case KeyGrant.TYPE -> parse(record, KeyGrant::read, grant -> keys.add(grant, app));
+            case ArchiveStamp.TYPE -> parse(record, ArchiveStamp::read, stamp -> null);
             default -> "it is no governance command";
         };
     }

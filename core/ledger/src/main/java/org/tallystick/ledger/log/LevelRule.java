@@ -52,6 +52,8 @@ public enum LevelRule {
 
     /** Nodes hand out a chain of keys, which each revocation moves on, and no profile holds its member's secret. */
     CHAINED_KEYS(FormatLevel.FOURTH),
+    /** A node signs its word on how far a topic has come, if its connection is of this level. */
+    TOPIC_ENDS(FormatLevel.FOURTH),
 
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),

@@ -125,8 +125,7 @@ final class SignatureChecks {
                 keyEpoch -> StatementProof.message(roster.exchange(), keyEpoch, group, signer, size, root));
     }
 
-    private KeyPeriod keyBehind(
-            int group, int signer, Signature signature, int likelyEpoch, IntFunction<byte[]> message)
+    KeyPeriod keyBehind(int group, int signer, Signature signature, int likelyEpoch, IntFunction<byte[]> message)
             throws InvalidProofException {
         check(signer < roster.members().size(), "the signer is not a member");
         List<KeyPeriod> keys =

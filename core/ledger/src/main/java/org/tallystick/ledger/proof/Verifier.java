@@ -339,6 +339,12 @@ public final class Verifier {
         return signatureChecks.verifyStatement(group, statement, statementProof, roster.epoch());
     }
 
+    /** For what a node signs outside an envelope. Returns the key that made it, which may be a retired one. */
+    KeyPeriod verifyWord(int group, int signer, byte[] message, Signature signature, int likelyEpoch)
+            throws InvalidProofException {
+        return signatureChecks.keyBehind(group, signer, signature, likelyEpoch, keyEpoch -> message);
+    }
+
     /** Returns the key that made it, which may be a retired one. */
     public KeyPeriod verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
             throws InvalidProofException {

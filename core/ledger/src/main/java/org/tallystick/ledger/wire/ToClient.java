@@ -26,6 +26,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.roster.Group;
 
 /**
@@ -400,6 +401,13 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    record Ends(long id, TopicEnds ends) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(43).i64(id).put(ends);
+        }
+    }
+
     /** @param wrapped the key of that step, for the app's own agreement key */
     record HandedKey(long id, int step, byte[] wrapped) implements Answer {
         @Override
@@ -460,6 +468,7 @@ public sealed interface ToClient extends Encodable {
             case 40 -> Placed.read(in);
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
             case 42 -> new Grown(in.i64());
+            case 43 -> new Ends(in.i64(), TopicEnds.read(in));
             case 50 -> new HandedKey(in.i64(), in.u16(), in.raw(KeyGrant.WRAPPED_BYTES));
             case 51 -> new WrittenGrant(in.i64(), in.optional(KeyGrant::read));
             case 52 -> new KeyRefused(in.i64(), in.oneOf(KeyRefusal.values()));

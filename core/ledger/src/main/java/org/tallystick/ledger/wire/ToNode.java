@@ -287,6 +287,20 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Asks for the node's signed word on how far a topic has come. Answered by {@link ToClient.Ends}. */
+    record EndsQuery(long id, String topic, Digest subject) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(43).i64(id).string(topic).put(subject);
+        }
+
+        /** A node of an earlier release gives no such word, and says so with a pong. */
+        @Override
+        public ToNode forLevel(int level) {
+            return LevelRule.TOPIC_ENDS.holdsAt(level) ? this : new Ping(id);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
@@ -312,6 +326,7 @@ public sealed interface ToNode extends Encodable {
             case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
             case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
             case 42 -> new GrowthQuery(in.i64(), in.string(Names.MAX_LENGTH), in.u32());
+            case 43 -> new EndsQuery(in.i64(), in.string(Names.MAX_LENGTH), Digest.read(in));
             case 50 -> new KeyQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), TopicKeyId.read(in));
             case 51 -> new GrantQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), AppSet.read(in));
             default -> throw new MalformedException("unknown kind of client request");

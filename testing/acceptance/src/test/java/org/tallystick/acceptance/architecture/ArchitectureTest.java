@@ -191,6 +191,7 @@ class ArchitectureTest {
                         "KeyGrant",
                         "KeyPass",
                         "SignedStanding",
+                        "TopicEnds$Draft",
                         "Routes",
                         "NodeReport",
                         "SupplyFile",

@@ -103,6 +103,39 @@ class DeployGuideTest {
         assertThat(targets).hasSizeGreaterThan(100).filteredOn(Files::notExists).isEmpty();
     }
 
+    @Test
+    void aNodeAppInstallsTheVerifierWithoutARegistryAndRunsItsReadmesExample() throws IOException {
+        Path app = machine(VOLUNTEER, "app");
+        String readme = Files.readString(root.resolve("tallystick/clients/verifier-js/README.md"));
+        Files.writeString(app.resolve("package.json"), "{}");
+        Files.writeString(app.resolve("app.mjs"), readme.split("```js|```", -1)[1] + """
+                const [first, second, third] = process.argv.slice(2).map((file) => readFileSync(file));
+                for (const receipt of [first, first, third, first.subarray(1), second, third]) {
+                  try { onRecord(receipt); } catch (error) { console.log(error.constructor.name, error.message); }
+                }
+                """);
+        start(
+                        VOLUNTEER,
+                        "app",
+                        "export TALLY_PROFILE=trade-finance.profile; tally topic create three; printf 'a\\nb\\nc\\n' | tally publish three --receipts three")
+                .finish()
+                .succeeded();
+        String script = "npm install --offline --silent --no-audit "
+                + root.resolve("tallystick/clients/verifier-js/tallystick-verifier.tgz")
+                + "; npx --offline tally-verify roster.json three/* >verdicts; sed -i s/releases/three/ app.mjs; node app.mjs three/*";
+
+        assertThat(TallyProcess.start(app, Map.of(), List.of("bash", "-ec", script))
+                        .finish()
+                        .succeeded()
+                        .lines())
+                .containsExactly(
+                        "customs a",
+                        "Gap offsets 1 to 1 of partition 0 are missing",
+                        "Invalid it is not a Tallystick receipt, export or piece of evidence",
+                        "customs b",
+                        "customs c");
+    }
+
     private void follow(DeployGuide.Block block) throws IOException {
         List<String> members = membersAt(block.place(), VOLUNTEER);
         var running = new ArrayList<TallyProcess>();

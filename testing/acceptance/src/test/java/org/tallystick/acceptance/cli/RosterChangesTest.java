@@ -286,6 +286,9 @@ class RosterChangesTest {
                     folder.resolve("backdated.receipt"),
                     thieves.receiptOf(idle, 0, 0).encode());
             Files.write(
+                    folder.resolve("stamped.receipt"),
+                    thieves.backdated(thieves.receiptOf(idle, 0, 0).encode()));
+            Files.write(
                     folder.resolve("fresh.receipt"),
                     thieves.receiptOf(
                                     idle,
@@ -294,8 +297,10 @@ class RosterChangesTest {
                             .encode());
         }
         tally("verify fresh.receipt --roster latest.json").failedSaying("retired before the batch's epoch");
-        assertThat(tally("verify backdated.receipt --roster latest.json").out()).contains("NOT CONCLUSIVE");
-        tally("anchor backdated.receipt").failedSaying("left as it is");
+        for (String forgery : List.of("backdated.receipt", "stamped.receipt")) {
+            tally("anchor " + forgery).failedSaying("left as it is", "or it is forged");
+            tally("verify " + forgery + " --roster latest.json").failedSaying("NOT CONCLUSIVE  " + forgery);
+        }
 
         // The dead machine comes back, and has not heard that it was replaced.
         LocalNode ghost = exchange.node(3);
@@ -339,8 +344,7 @@ class RosterChangesTest {
                         .succeeded()
                         .out())
                 .doesNotContain("NOT");
-        assertThat(tally("verify old.receipt --roster latest.json").succeeded().out())
-                .contains("NOT CONCLUSIVE");
+        tally("verify old.receipt --roster latest.json").failedSaying("NOT CONCLUSIVE  old.receipt");
         tally("anchor old.receipt").succeeded();
         assertThat(tally("verify old.receipt --roster latest.json").succeeded().out())
                 .doesNotContain("NOT");
@@ -373,6 +377,8 @@ class RosterChangesTest {
     void anAuditorWithTheFoundingRosterFollowsEveryChange() throws IOException {
         new RosterFile(files.roster().asFounded(), List.of()).write(folder.resolve("founding.json"));
         assertThat(tally("audit").succeeded().out()).startsWith("SOUND");
+        tally("export idle --out idle").succeeded();
+        assertThat(tally("verify idle --roster latest.json").succeeded().out()).contains("40 partitions", "WHOLE");
         tally("export " + SteadyTraffic.TOPIC + " --partition 0 --out trade.export")
                 .succeeded();
         assertThat(tally("audit trade.export --roster founding.json")

@@ -1,19 +1,25 @@
 package org.tallystick.acceptance.cli;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.client.offline.Renewal;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.ArchiveStamp;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -37,6 +43,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.trust.RosterProof;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -81,6 +88,16 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
                 record,
                 new MerklePath(0, 1, List.of()),
                 SliceProof.of(range, 0, 0));
+    }
+
+    /** The file behind a stamp that claims to be the first batch of the governance log. */
+    byte[] backdated(byte[] file) throws IOException {
+        Digest leaf = Renewal.examine(new ByteArrayInputStream(file), files.roster(), ProofFiles.Listener.NONE)
+                .leaf();
+        Batch stamp = firstBatch(Catalog.GOVERNANCE_PARTITION, 0, 0, new ArchiveStamp(leaf).encode());
+        var renewal = new Renewal(
+                RosterProof.of(files.roster(), 0), new InclusionProof(0, 1, List.of()), certify(List.of(stamp)));
+        return new ByteWriter().raw(renewal.prefix()).raw(file).toArray();
     }
 
     /** The topic's creation and the checkpoint that places it, without which no client uses a topic. */

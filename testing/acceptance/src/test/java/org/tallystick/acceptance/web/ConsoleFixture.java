@@ -17,6 +17,8 @@ import org.tallystick.client.Governance;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
@@ -80,6 +82,16 @@ final class ConsoleFixture implements AutoCloseable {
                         .send(OutgoingMessage.ofText("notices", "Pay 100").withKey(longKey))
                         .join()
                         .encode());
+        for (Compression compression : List.of(Compression.LZ4, Compression.ZSTD)) {
+            try (Publisher packing = desk.newPublisher(PublisherOptions.DEFAULT.withCompression(compression))) {
+                var message = OutgoingMessage.ofText("notices", "filler\n".repeat(1000) + "48200.00");
+                Files.write(
+                        folder.resolve(compression + ".receipt"),
+                        packing.send(message.withHeader(Header.of("type", "pacs.008")))
+                                .join()
+                                .encode());
+            }
+        }
 
         TallyClient actuary = app(INSURER, "actuary");
         var access = new Access(AppSet.of("insurer"), AppSet.of("insurer", "customs/release-desk"));

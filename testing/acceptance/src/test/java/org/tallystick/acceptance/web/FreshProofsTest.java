@@ -5,19 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.Renewal;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
@@ -77,7 +84,7 @@ class FreshProofsTest {
     }
 
     /** Each change of keys makes every partition log a checkpoint. */
-    private List<String> makeProofs() throws IOException {
+    private List<String> makeProofs() throws IOException, InvalidProofException {
         tally("keys announce" + signedBy("customs"));
         tally("credential issue desk --out desk.profile" + signedBy("customs"));
         tally("topic create customs.releases");
@@ -86,11 +93,14 @@ class FreshProofsTest {
         publish("customs.sealed --profile desk.profile", "secret");
         tally("receipt customs.releases --offset 0 --out early.receipt");
         tally("receipt customs.releases --offset 0 --out anchored.receipt");
+        tally("anchor anchored.receipt");
         for (int change = 1; change <= ROTATING.size(); change++) {
             rotate(ROTATING.get(change - 1), change);
             publish("customs.releases", "after change " + change);
         }
         tally("anchor anchored.receipt");
+        tally("export customs.releases --since 1h --out .period");
+        Files.move(folder.resolve(".period/whole.period"), folder.resolve("whole.period"));
         tally("receipt customs.releases --offset 2 --out late.receipt");
         tally("receipt customs.releases --offset 2 --small --out small.receipt");
         tally("receipt customs.sealed --offset 0 --out sealed.receipt --profile desk.profile");
@@ -99,11 +109,23 @@ class FreshProofsTest {
         tally("export customs.releases --from 1 --out part.export");
         tally("export customs.sealed --out sealed.export --profile desk.profile");
 
-        Receipt anchored = Receipt.decode(Files.readAllBytes(folder.resolve("anchored.receipt")));
-        assertThat(anchored.proof().batch().certificate().anchor())
-                .isNotNull()
-                .satisfies(anchor -> assertThat(anchor.checkpoint().checkpoint().watchedMillis())
-                        .isNotEqualTo(Checkpoint.UNWATCHED));
+        var renewed = new BufferedInputStream(
+                new ByteArrayInputStream(Files.readAllBytes(folder.resolve("anchored.receipt"))));
+        assertThat(Objects.requireNonNull(Renewal.readFrom(renewed))
+                        .stamp()
+                        .certificate()
+                        .anchor())
+                .isNotNull();
+        try (TallyClient client = TallyClient.connect(folder.resolve("client.profile"), ClientOptions.DEFAULT)) {
+            Receipt anchored = client.anchor(Receipt.decode(Files.readAllBytes(folder.resolve("early.receipt"))))
+                    .join();
+            Files.write(folder.resolve("by-the-library.receipt"), anchored.encode());
+            assertThat(anchored.proof().batch().certificate().anchor())
+                    .isNotNull()
+                    .satisfies(anchor -> assertThat(
+                                    anchor.checkpoint().checkpoint().watchedMillis())
+                            .isNotEqualTo(Checkpoint.UNWATCHED));
+        }
         assertThat(javaVerdicts("roster.json", List.of("whole.export"))
                         .getFirst()
                         .get("lastHeight")
@@ -113,13 +135,15 @@ class FreshProofsTest {
         return List.of(
                 "early.receipt",
                 "anchored.receipt",
+                "by-the-library.receipt",
                 "late.receipt",
                 "small.receipt",
                 "sealed.receipt",
                 "opened.receipt",
                 "whole.export",
                 "part.export",
-                "sealed.export");
+                "sealed.export",
+                "whole.period");
     }
 
     private void prepareNextKeys(ExchangeFolder files, String member) throws IOException {
@@ -148,7 +172,11 @@ class FreshProofsTest {
     private static List<JsonNode> verdictsOf(TallyProcess.Result result) throws IOException {
         var verdicts = new ArrayList<JsonNode>();
         for (String line : result.lines()) {
-            verdicts.add(((ObjectNode) JSON.readTree(line)).without(List.of("reason", "file")));
+            if (line.contains("period-folder")) {
+                continue;
+            }
+            verdicts.add(((ObjectNode) JSON.readTree(line))
+                    .without(List.of("reason", "file", "key", "value", "headers", "encrypted")));
         }
         assertThat(verdicts).as(result.err()).isNotEmpty();
         return verdicts;

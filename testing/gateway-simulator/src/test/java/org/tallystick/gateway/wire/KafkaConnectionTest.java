@@ -39,7 +39,7 @@ import org.tallystick.simulator.world.SimulatedMembers;
 
 /** What one connection can make the gateway hold. */
 class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
-    private final UserShares shares = new UserShares();
+    private final UserShares shares = new UserShares(65_536);
     private final List<CompletableFuture<ApiMessage>> answers = new ArrayList<>();
     private final EmbeddedChannel channel = new EmbeddedChannel() {
         @Override

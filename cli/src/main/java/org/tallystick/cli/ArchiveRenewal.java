@@ -1,0 +1,248 @@
+package org.tallystick.cli;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.audit.AnchorFetcher;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.offline.ExportWriter;
+import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.client.offline.Renewal;
+import org.tallystick.config.AtomicFile;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.ArchiveStamp;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.trust.RosterProof;
+
+/**
+ * Gives each file a {@link Renewal} under the present keys. A file keeps its first stamp for good, since the governance log can always
+ * prove that again. One without a stamp gets one only while it is conclusive. A verifier would not count any other.
+ */
+final class ArchiveRenewal {
+    private record Unstamped(Path file, Digest leaf) {}
+
+    private interface Step {
+        void run() throws IOException, InterruptedException, InvalidProofException;
+    }
+
+    private final TallyClient client;
+    private final Roster roster;
+    private final RosterProof keys;
+    private final AnchorFetcher anchors;
+    private final Map<Digest, CertifiedRange> freshStamps = new HashMap<>();
+    private final Queue<Unstamped> unstamped = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger renewed = new AtomicInteger();
+    private final AtomicInteger refused = new AtomicInteger();
+
+    ArchiveRenewal(TallyClient client) {
+        this.client = client;
+        roster = client.roster();
+        keys = RosterProof.of(roster, GroupTree.ROOT);
+        anchors = client.auditor().anchors(new AuditReport());
+    }
+
+    int epoch() {
+        return roster.epoch();
+    }
+
+    /** Returns how many are conclusive and stamped at the end. It names the others. */
+    int renew(List<Path> files) throws InterruptedException {
+        DoubleSupplier fraction = () -> (renewed.get() + refused.get() + unstamped.size() / 2.0) / files.size();
+        try (var _ = new ProgressBar("Anchoring", () -> Math.min(1, fraction.getAsDouble()))) {
+            files.parallelStream().forEach(file -> attempt(file, () -> examine(file)));
+            if (!unstamped.isEmpty()) {
+                stamp(List.copyOf(unstamped));
+            }
+        }
+        return renewed.get();
+    }
+
+    private void attempt(Path file, Step step) {
+        try {
+            step.run();
+        } catch (IOException | InvalidProofException | ClientException | CompletionException e) {
+            refused.incrementAndGet();
+            String why = e instanceof IOException io
+                    ? CommandException.describe(io)
+                    : SafeText.printable(
+                            Tally.unwrap(e).getMessage() + (e instanceof InvalidProofException ? "." : ""));
+            System.err.println("tally: " + SafeText.printable(file) + " was left as it is: " + why);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CompletionException(e);
+        }
+    }
+
+    private void examine(Path file) throws IOException, InterruptedException, InvalidProofException {
+        try (var in = open(file)) {
+            Renewal old = Renewal.readFrom(in);
+            if (old != null) {
+                var fresh = new Renewal(keys, old.path(), freshened(old.stamp()));
+                if (valid(fresh.judge(in, roster, ProofFiles.Listener.NONE)).isConclusive() && fresh.counts(roster)) {
+                    if (!Arrays.equals(fresh.encode(), old.encode())) {
+                        rewrite(file, fresh);
+                    }
+                    renewed.incrementAndGet();
+                    return;
+                }
+            }
+        }
+        Renewal.Subject subject = subjectOf(file);
+        if (!valid(subject.verdict()).isConclusive()) {
+            proveFromTheLog(file, subject.verdict());
+            subject = subjectOf(file);
+            InvalidProofException.check(
+                    valid(subject.verdict()).isConclusive(), "it changed while it was being renewed");
+        }
+        unstamped.add(new Unstamped(file, subject.leaf()));
+    }
+
+    /** Many files share a stamp. One that a recovery has lost, or that thieves have made, stays as it is. */
+    private synchronized CertifiedRange freshened(CertifiedRange stamp) throws InterruptedException {
+        QuorumProof certificate = stamp.certificate();
+        BatchHeader vouching = certificate.anchor() == null
+                ? stamp.last().header()
+                : certificate.anchor().checkpoint().batch().header();
+        if (vouching.epoch() >= roster.epoch()) {
+            return stamp;
+        }
+        Digest name = MerkleTree.leafHash(stamp);
+        CertifiedRange fresh = freshStamps.get(name);
+        if (fresh == null) {
+            fresh = new CertifiedRange(
+                    stamp.batches(),
+                    anchors.anchored(certificate, GroupTree.ROOT).orElse(certificate));
+            freshStamps.put(name, fresh);
+        }
+        return fresh;
+    }
+
+    /** Replaces the file by one that the certified log makes conclusive. */
+    private void proveFromTheLog(Path file, FileVerdict verdict)
+            throws IOException, InterruptedException, InvalidProofException {
+        var hopeless = new InvalidProofException(
+                "it rests on retired keys, and the log cannot prove it. Its messages have expired, or it is forged");
+        if (verdict instanceof FileVerdict.WithReceipt of) {
+            Receipt old = of.receipt();
+            QuorumProof certificate = old.proof().batch().certificate();
+            Receipt fresh = old.provenBy(
+                    anchors.anchored(certificate, old.group()).orElse(certificate),
+                    client.placementOf(old.topicPartition()).join(),
+                    roster);
+            if (!ProofFiles.check(fresh.encode(), roster).isConclusive()) {
+                throw hopeless;
+            }
+            AtomicFile.write(file, out -> out.write(fresh.encode()), AtomicFile.FOR_ALL);
+        } else if (verdict instanceof FileVerdict.OfExport of) {
+            int partition = of.extent().first().partition();
+            PlacementProof placement = client.placementOf(new TopicPartition(
+                            of.placement().topic(), of.placement().indexOf(partition)))
+                    .join();
+            Optional<QuorumProof> anchored = anchors.anchored(
+                    of.extent().certificate(), of.extent().first().group());
+            if (!placement.placement().equals(of.placement())
+                    || (anchored.isEmpty() && !of.extent().isConclusive())) {
+                throw hopeless;
+            }
+            AtomicFile.Filler copy = out -> {
+                try (var in = originalOf(file)) {
+                    ExportWriter.copy(
+                            in,
+                            Provenance.of(roster, placement, partition),
+                            anchored.orElse(of.extent().certificate()),
+                            out);
+                }
+            };
+            AtomicFile.write(file, copy, AtomicFile.FOR_ALL);
+        } else {
+            throw verdict instanceof FileVerdict.OfPeriod
+                    ? new InvalidProofException(
+                            "it rests on retired keys. Export the period again, if it is still kept")
+                    : new InvalidProofException("it rests on retired keys, and no log holds evidence");
+        }
+    }
+
+    private void stamp(List<Unstamped> files) throws InterruptedException {
+        var tree = new MerkleTree(files.stream().map(Unstamped::leaf).toList());
+        CertifiedRange stamp = anchors.governanceAt(
+                client.governance().stamp(new ArchiveStamp(tree.root())).join());
+        if (stamp.last().epoch() != roster.epoch() || client.roster().epoch() != roster.epoch()) {
+            throw new CommandException("The roster changed meanwhile, so not every file was renewed. Run it again.");
+        }
+        IntStream.range(0, files.size()).parallel().forEach(index -> {
+            Unstamped one = files.get(index);
+            var path = new InclusionProof(index, files.size(), tree.path(index).siblings());
+            attempt(one.file, () -> {
+                rewrite(one.file, new Renewal(keys, path, stamp));
+                renewed.incrementAndGet();
+                unstamped.poll();
+            });
+        });
+    }
+
+    private static void rewrite(Path file, Renewal renewal) throws IOException {
+        AtomicFile.Filler copy = out -> {
+            out.write(renewal.prefix());
+            try (var in = originalOf(file)) {
+                in.transferTo(out);
+            }
+        };
+        AtomicFile.write(file, copy, AtomicFile.FOR_ALL);
+    }
+
+    private Renewal.Subject subjectOf(Path file) throws IOException {
+        try (var in = originalOf(file)) {
+            return Renewal.examine(in, roster, ProofFiles.Listener.NONE);
+        }
+    }
+
+    private static FileVerdict valid(FileVerdict verdict) throws InvalidProofException {
+        if (verdict instanceof FileVerdict.Invalid invalid) {
+            throw new InvalidProofException(invalid.reason());
+        }
+        return verdict;
+    }
+
+    private static BufferedInputStream open(Path file) throws IOException {
+        return new BufferedInputStream(Files.newInputStream(file));
+    }
+
+    /** What follows its renewal, if it has one. */
+    private static InputStream originalOf(Path file) throws IOException {
+        BufferedInputStream in = open(file);
+        try {
+            Renewal.readFrom(in);
+            return in;
+        } catch (InvalidProofException | IOException e) {
+            in.close();
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package org.tallystick.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.tallystick.client.offline.ProvenMessage;
+
+/** Proven messages as JSON lines or as CSV. */
+final class MessageFile {
+    private static final List<String> COLUMNS = List.of(
+            "topic",
+            "partition",
+            "offset",
+            "time",
+            "publisher",
+            "key",
+            "value",
+            "headers",
+            "timestampMillis",
+            "signed",
+            "encrypted",
+            "keyBase64",
+            "valueBase64",
+            MessageLines.UNDECODABLE);
+
+    /** What no spreadsheet takes for a formula, a number, a date or a truth value. */
+    private static final Pattern STAYS_TEXT = Pattern.compile(
+            "(?i)(?!(true|false)\\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}*\\W*\\d)[\\p{L}\\[{<]");
+
+    private final OutputStream out;
+    private final boolean isCsv;
+    private long count;
+    private long sealed;
+
+    MessageFile(OutputStream out, boolean isCsv) throws IOException {
+        this.out = out;
+        this.isCsv = isCsv;
+        if (isCsv) {
+            // Without the mark, spreadsheets guess the encoding.
+            out.write(("\ufeff" + String.join(",", COLUMNS) + "\r\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    static boolean isCsv(Path file) {
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        if (!name.endsWith(".csv") && !name.endsWith(".jsonl")) {
+            throw new CommandException("Nothing was checked. The name after --messages must end in .jsonl or .csv.");
+        }
+        return name.endsWith(".csv");
+    }
+
+    void add(ProvenMessage message) throws IOException {
+        ObjectNode json = MessageLines.json(message);
+        if (isCsv) {
+            json.put(
+                    "publisher",
+                    message.member() + "/" + message.publisher().app().name());
+            String row = COLUMNS.stream()
+                    .map(column -> cell(column, json.path(column)))
+                    .collect(Collectors.joining(",", "", "\r\n"));
+            out.write(row.getBytes(StandardCharsets.UTF_8));
+        } else {
+            out.write(MessageLines.JSON.writeValueAsBytes(json));
+            out.write('\n');
+        }
+        count++;
+        sealed += message.isSealed() ? 1 : 0;
+    }
+
+    /** Text that a spreadsheet might act on gets an apostrophe in front. So does text that begins with one, so taking one away is exact. */
+    static String cell(String column, JsonNode value) {
+        if (value.isNull() || value.isMissingNode()) {
+            return "";
+        }
+        String text = value.isArray() ? value.toString() : value.asText();
+        if (value.isNumber() || value.isBoolean() || column.equals("time")) {
+            return text;
+        }
+        boolean isSafe = text.isEmpty() || STAYS_TEXT.matcher(text).lookingAt();
+        return (isSafe ? "\"" : "\"'") + text.replace("\"", "\"\"") + "\"";
+    }
+
+    String summary() {
+        return SafeText.count(count, "message")
+                + (sealed == 0
+                        ? ""
+                        : String.format(Locale.ROOT, ", of which %,d are encrypted and came without a key", sealed));
+    }
+}

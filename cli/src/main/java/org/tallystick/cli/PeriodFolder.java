@@ -1,0 +1,167 @@
+package org.tallystick.cli;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.offline.PeriodProof;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.config.AtomicFile;
+import org.tallystick.config.SyncedFiles;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
+
+/** Writes a period as a folder: an export for each partition that has messages in it, and last the proof that those are all. */
+final class PeriodFolder {
+    static final String PROOF_NAME = "whole.period";
+
+    private static final Pattern PART_NAME = Pattern.compile("period-part-[0-9]{4}\\.export");
+
+    private final TallyClient client;
+    private final Auditor auditor;
+    private final PeriodProof period;
+    private final Map<Integer, AuditReport> reports = new ConcurrentHashMap<>();
+    private final LongAdder extra = new LongAdder();
+    private final LongAdder unopened = new LongAdder();
+
+    PeriodFolder(TallyClient client, Auditor auditor, PeriodProof period) {
+        this.client = client;
+        this.auditor = auditor;
+        this.period = period;
+    }
+
+    static String nameOfPart(int index) {
+        return String.format(Locale.ROOT, "period-part-%04d.export", index);
+    }
+
+    static boolean isPart(Path file) {
+        return PART_NAME.matcher(String.valueOf(file.getFileName())).matches();
+    }
+
+    /** The earliest time from which no partition has lost a message to its retention. */
+    static long keptSince(TallyClient client, Topic topic) {
+        return IntStream.range(0, topic.partitionCount())
+                .mapToObj(index -> client.spanOfOffsets(new TopicPartition(topic.name(), index)))
+                .toList()
+                .stream()
+                .map(span -> span.join().start())
+                .mapToLong(start -> start.nextOffset() == 0 ? 0 : start.batch().timeMillis() + 1)
+                .max()
+                .orElseThrow();
+    }
+
+    /**
+     * A failure takes back all that was written.
+     *
+     * @param folder an empty one
+     */
+    void write(Path folder, boolean withKeys, long allowedExtra) throws IOException, InterruptedException {
+        List<PeriodProof.Stretch> stretches = period.stretches();
+        TopicLayout topic = period.topic();
+        List<AuditedLog> logs = stretches.stream()
+                .filter(stretch -> stretch.count() > 0)
+                .map(stretch -> AuditedLog.of(topic, stretch.index()))
+                .toList();
+        boolean isWhole = false;
+        try (var _ = new ProgressBar("Exporting", () -> fractionDone(stretches))) {
+            if (!ProofFiles.check(period.encode(), client.roster()).isConclusive()) {
+                throw new ClientException(Failure.UNAVAILABLE, "The exchange changed during the export. Run it again.");
+            }
+            Auditor.forEach(
+                    logs,
+                    log -> writePart(
+                            folder,
+                            log,
+                            stretches.get(topic.indexOf(log.partition())),
+                            withKeys && topic.isEncrypted()));
+            if (extra.sum() > allowedExtra) {
+                throw new CommandException("Nothing was written, because the files would disclose "
+                        + SafeText.count(extra.sum(), "message")
+                        + " from after the period. An export must go on to a batch whose"
+                        + " certificate a member has kept. To accept that, pass --allow-extra " + extra.sum() + ".");
+            }
+            SyncedFiles.sync(filesIn(folder));
+            AtomicFile.write(folder.resolve(PROOF_NAME), period.encode(), AtomicFile.FOR_ALL);
+            isWhole = true;
+        } finally {
+            reports.values().stream()
+                    .flatMap(report -> report.summary().problems().stream())
+                    .forEach(problem -> System.err.println(SafeText.printable(problem)));
+            if (!isWhole) {
+                empty(folder);
+            }
+        }
+        if (unopened.sum() > 0) {
+            System.err.println("No key opens " + SafeText.count(unopened.sum(), "message")
+                    + ", which its publisher sealed wrongly.");
+        }
+    }
+
+    private void writePart(Path folder, AuditedLog log, PeriodProof.Stretch stretch, boolean withKeys)
+            throws IOException, InterruptedException {
+        Path file = folder.resolve(nameOfPart(stretch.index()));
+        PlacementProof placement = period.placements().stream()
+                .filter(proof -> proof.placement().covers(log.partition()))
+                .findFirst()
+                .orElseThrow();
+        AuditReport report = reports.computeIfAbsent(stretch.index(), _ -> new AuditReport());
+        ChainAudit.Extent extent;
+        try (var out = new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
+            extent = auditor.export(log, placement, stretch.firstOffset(), stretch.nextOffset(), out, report);
+        }
+        if (extent == null
+                || extent.first().firstOffset() > stretch.firstOffset()
+                || extent.last().nextOffset() < stretch.nextOffset()) {
+            throw report.isConfirmed()
+                    ? new ClientException(Failure.GAP, "Part of the period has expired in " + log.name() + ".")
+                    : new ClientException(
+                            Failure.UNAVAILABLE,
+                            "No quorum confirmed what " + log.name() + " holds. Check `tally status`.");
+        }
+        extra.add(extent.records() - stretch.count());
+        if (withKeys) {
+            unopened.add(ExportKeys.write(file, stretch.firstOffset(), stretch.nextOffset(), client));
+        }
+    }
+
+    private double fractionDone(List<PeriodProof.Stretch> stretches) {
+        double done = reports.entrySet().stream()
+                .mapToDouble(part -> part.getValue().fractionDone()
+                        * stretches.get(part.getKey()).count())
+                .sum();
+        return done
+                / Math.max(
+                        1,
+                        stretches.stream().mapToLong(PeriodProof.Stretch::count).sum());
+    }
+
+    static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.sorted().toList();
+        }
+    }
+
+    static void empty(Path folder) throws IOException {
+        for (Path file : filesIn(folder)) {
+            Files.delete(file);
+        }
+    }
+}

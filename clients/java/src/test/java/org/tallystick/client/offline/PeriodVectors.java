@@ -1,0 +1,148 @@
+package org.tallystick.client.offline;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.TopicEnds;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.RosterProof;
+
+/** The topic has three partitions, and only the second has messages. Its three batches are a millisecond apart. */
+final class PeriodVectors extends ProofVector.Maker {
+    private static final long SECOND = ProofFactory.TIME_MILLIS + 1;
+    private static final long THIRD = SECOND + 1;
+    private static final long LATER = THIRD + 1000;
+    private static final int TOPIC_ID = 2;
+    private static final PeriodProof.Bounds EMPTY = new PeriodProof.Bounds(null, null, null);
+
+    private interface Word {
+        PeriodProof.GroupWord on(Digest subject);
+    }
+
+    private final TopicEnds.Draft truth = new TopicEnds.Draft(TOPIC_ID, 3, LATER, List.of(0L, 3L, 0L));
+    private final Word word = word(proofFactory, truth, ProofFactory.QUORUM);
+
+    List<ProofVector> make() throws InvalidProofException {
+        byte[] good = period(SECOND, THIRD, word, between(first, third));
+        valid("one-batch", good, "{'partitionId':3,'firstOffset':'5','nextOffset':'6'}");
+        valid("to-an-idle-end", period(0, LATER, word, between(null, third)), "'firstOffset':'0','nextOffset':'7'");
+        valid(
+                "nothing-in-it",
+                period(THIRD + 1, LATER, word, between(third, third)),
+                "'firstOffset':'7','nextOffset':'7'");
+        valid("after-a-trim", period(SECOND, LATER, word, trimmedAt(first)), "'firstOffset':'5','nextOffset':'7'");
+        invalid("trimmed-too-far", period(SECOND, LATER, word, trimmedAt(second)), "not from before the period");
+        PeriodProof.Bounds trimmed = trimmedAt(first);
+        invalid(
+                "made-up-trim",
+                period(SECOND, LATER, word, new PeriodProof.Bounds(header(first), trimmed.trim(), trimmed.after())),
+                "checkpoint is not in the batch");
+        invalid("starts-late", period(SECOND, LATER, word, between(second, third)), "not from before the period");
+        invalid("ends-early", period(0, LATER, word, between(null, second)), "goes on beyond");
+        invalid("passed-off-as-empty", period(0, LATER, word, EMPTY), "goes on beyond");
+        invalid("end-not-reached", period(0, LATER + 1, word, between(null, third)), "before the period's end");
+        invalid("backwards", period(THIRD, SECOND, word, between(first, third)), "ends before it begins");
+        Word onOneBatch =
+                subject -> word.on(PeriodProof.subjectOf(SECOND, THIRD, List.of(EMPTY, between(first, third), EMPTY)));
+        invalid("altered-time", period(SECOND, THIRD + 1, onOneBatch, between(first, third)), "signature is wrong");
+        invalid("loosened-start", period(SECOND, THIRD, onOneBatch, between(null, third)), "signature is wrong");
+        invalid("bytes-left-over", resized(good, 1), "not the proof of a period");
+        invalid("another-exchange", good, new ProofFactory("rival", 7).roster, "signature is wrong");
+        invalid("too-few-words", whole(word(proofFactory, truth, 0, 1, 2, 3)), "too few nodes");
+        invalid("one-word-twice", whole(word(proofFactory, truth, 0, 1, 2, 3, 3)), "out of order");
+        invalid(
+                "topic-has-grown",
+                whole(word(
+                        proofFactory, new TopicEnds.Draft(TOPIC_ID, 4, LATER, truth.heights()), ProofFactory.QUORUM)),
+                "has 4 partitions");
+        invalid(
+                "word-on-another-topic",
+                whole(word(proofFactory, new TopicEnds.Draft(5, 3, LATER, truth.heights()), ProofFactory.QUORUM)),
+                "another topic");
+        var twice = between(null, third);
+        invalid(
+                "ends-of-another-partition",
+                period(proofFactory, 0, LATER, List.of(word), twice, twice, EMPTY),
+                "another partition");
+        invalid("partition-left-out", period(proofFactory, 0, LATER, List.of(word), EMPTY, twice), "every partition");
+        valid("keys-retired", good, rotated(4).roster, "'conclusive':false");
+        ProofFactory later = rotated(4);
+        var lastNow = new PeriodProof.Bounds(null, null, CertifiedHeader.of(later.certified(third), 0));
+        valid(
+                "only-the-words-retired",
+                period(later, 0, LATER, List.of(word), EMPTY, lastNow, EMPTY),
+                "'conclusive':false");
+        valid(
+                "across-changes",
+                period(later, 0, LATER, List.of(word(later, truth, ProofFactory.QUORUM)), EMPTY, lastNow, EMPTY),
+                "'conclusive':true");
+
+        ProofFactory grown = ProofFactory.ofSeven();
+        var ofRoot = word(grown, new TopicEnds.Draft(TOPIC_ID, 3, LATER, List.of()), ProofFactory.QUORUM);
+        grown.addGroup();
+        var ofHost = word(grown, new TopicEnds.Draft(TOPIC_ID, 3, LATER, List.of(0L, 0L, 0L)), ProofFactory.QUORUM);
+        valid(
+                "added-group",
+                period(grown, 0, LATER, List.of(ofRoot, ofHost), EMPTY, EMPTY, EMPTY),
+                "'conclusive':true");
+        invalid("without-group-zero", period(grown, 0, LATER, List.of(ofHost), EMPTY, EMPTY, EMPTY), "every group");
+        return vectors;
+    }
+
+    private CertifiedHeader header(Batch batch) {
+        return CertifiedHeader.of(proofFactory.certified(batch), 0);
+    }
+
+    private PeriodProof.Bounds between(@Nullable Batch before, Batch after) {
+        return new PeriodProof.Bounds(before == null ? null : header(before), null, header(after));
+    }
+
+    private PeriodProof.Bounds trimmedAt(Batch lastGone) {
+        var checkpoint =
+                new Checkpoint(Snapshot.empty(third.head()), Snapshot.empty(lastGone.head()), Retention.DEFAULT);
+        CertifiedHeader proof = header(Batch.checkpointAfter(third.head(), 0, 0, LATER, 0, checkpoint));
+        return new PeriodProof.Bounds(proof, checkpoint, proof);
+    }
+
+    private static Word word(ProofFactory exchange, TopicEnds.Draft draft, int... members) {
+        Roster roster = exchange.roster;
+        int group = exchange.group;
+        List<SigningKey> keys = IntStream.range(0, roster.members().size())
+                .mapToObj(exchange::keyOf)
+                .toList();
+        return subject -> new PeriodProof.GroupWord(
+                roster.charterOf(group),
+                IntStream.of(members)
+                        .mapToObj(member -> draft.signedBy(roster, group, member, keys.get(member), subject))
+                        .toList());
+    }
+
+    private byte[] whole(Word said) {
+        return period(0, LATER, said, between(null, third));
+    }
+
+    private byte[] period(long since, long until, Word said, PeriodProof.Bounds busy) {
+        return period(proofFactory, since, until, List.of(said), EMPTY, busy, EMPTY);
+    }
+
+    private static byte[] period(
+            ProofFactory exchange, long since, long until, List<Word> words, PeriodProof.Bounds... bounds) {
+        Digest subject = PeriodProof.subjectOf(since, until, List.of(bounds));
+        return new PeriodProof(
+                        since,
+                        until,
+                        RosterProof.of(exchange.roster, 0),
+                        List.of(exchange.placement()),
+                        words.stream().map(word -> word.on(subject)).toList(),
+                        List.of(bounds))
+                .encode();
+    }
+}

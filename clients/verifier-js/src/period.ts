@@ -1,0 +1,163 @@
+// "Periods" in docs/reference/formats.md.
+
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { type CertifiedHeader, checkCertifiedHeader, MOST_MEMBERS, readCertifiedHeader } from "./certificate.js";
+import { applySetting, readCharter, readSetting } from "./changes.js";
+import { nextOffset, readCheckpoint } from "./log.js";
+import { checkPlacementProof, MOST_PARTITIONS, readPlacementProof } from "./provenance.js";
+import type { Roster } from "./roster.js";
+import { signedBytes, verifyEd25519 } from "./signature.js";
+import { leafHash } from "./tree.js";
+import type { PeriodVerdict, Verdict } from "./verdict.js";
+import { type Bytes, concat, must, Reader, same, u16 } from "./wire.js";
+
+const MOST_PLACEMENTS = 64;
+
+function readEnds(reader: Reader) {
+  const start = reader.position;
+  return {
+    member: reader.u8(),
+    epoch: reader.u32(),
+    topic: reader.u32(),
+    partitionCount: reader.u32(),
+    dateMillis: reader.u64(),
+    heights: reader.list(0, MOST_PARTITIONS, () => reader.u64()),
+    signed: reader.since(start),
+    signature: reader.sig(),
+  };
+}
+
+function readBounds(reader: Reader) {
+  const header = () => readCertifiedHeader(reader, true);
+  const bounds = { before: reader.option(header), trim: reader.option(readCheckpoint), after: reader.option(header) };
+  must(!bounds.trim || !!bounds.before, "a checkpoint lacks its header");
+  return bounds;
+}
+
+function readPeriod(reader: Reader) {
+  return {
+    since: reader.u64(),
+    until: reader.u64(),
+    setting: readSetting(reader),
+    proofs: reader.list(1, MOST_PLACEMENTS, readPlacementProof),
+    words: reader.list(1, MOST_PARTITIONS + 1, () => ({
+      charter: reader.option(readCharter),
+      ends: reader.list(1, MOST_MEMBERS, readEnds),
+    })),
+    bounds: reader.list(1, MOST_PARTITIONS, readBounds),
+  };
+}
+
+/** Checks the signatures of one group's words, and tells whether they are conclusive. */
+function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnType<typeof readEnds>[]): boolean {
+  const { epoch } = ends[0]!;
+  must(epoch <= roster.epoch, "a node's word is from a later epoch than the roster");
+  const underLiveKeys = ends.filter((word, i) => {
+    must(word.epoch === epoch && word.member > (ends[i - 1]?.member ?? -1), "the nodes' words are out of order");
+    const message = signedBytes("ends", roster.exchange, subject, u16(group), word.signed);
+    const tenure = roster
+      .tenures(group, word.member)
+      .find(({ key, last }) => last >= epoch && verifyEd25519(key, message, word.signature));
+    must(tenure !== undefined, `the signature of ${roster.holder(word.member).name} is wrong`);
+    return !tenure.isRetired;
+  });
+  must(ends.length >= roster.asOf(epoch).quorum, "too few nodes have given their word");
+  return underLiveKeys.length > roster.faults;
+}
+
+/** Gives the offsets that a partition has in the period. */
+function offsetsOf({ before, trim, after }: ReturnType<typeof readBounds>, since: bigint, until: bigint) {
+  const header = before?.headers[0];
+  must(!trim || (header!.sliceCount === 0 && same(header!.slicesRoot, trim.hash)), "a checkpoint is not its header's");
+  const start = trim?.start ?? (header && { nextOffset: nextOffset(header), timeMillis: header.timeMillis });
+  must(!start || start.timeMillis < since, "a batch that is left out is not from before the period");
+  const end = after?.headers[0];
+  const first = start?.nextOffset ?? 0n;
+  const next = !end ? 0n : end.timeMillis >= until ? end.firstOffset : nextOffset(end);
+  must(first <= next, "a partition ends before it begins");
+  return [first, next] as const;
+}
+
+function reaches(after: CertifiedHeader | undefined, height: bigint, until: bigint): boolean {
+  const end = after?.headers[0];
+  return end ? end.timeMillis >= until || end.height >= height : height === 0n;
+}
+
+export function checkPeriod(afterFirstLine: Bytes, known: Roster): PeriodVerdict {
+  const { since, until, setting, proofs, words, bounds } = Reader.whole(afterFirstLine, readPeriod);
+  must(since < until, "the period ends before it begins");
+  const latest = applySetting(known, setting, 0);
+  const { topic, firstPartition } = proofs[0]!.placement;
+  const findings = proofs.map((proof) => checkPlacementProof(latest, proof));
+  const partitions: { id: number; group: number }[] = [];
+  for (const { placement } of proofs) {
+    must(placement.topic === topic && placement.firstIndex === partitions.length, "the placements are out of order");
+    for (let k = 0; k < placement.partitionCount; k++) {
+      partitions.push({ id: placement.firstPartition + k, group: placement.groups[k % placement.groups.length]! });
+    }
+  }
+  must(bounds.length === partitions.length, "the period does not have every partition of the topic");
+  const groups = [...new Set([0, ...partitions.map(({ group }) => group)])].sort((a, b) => a - b);
+  must(words.length === groups.length, "the period does not have the word of every group");
+
+  const offsets = bounds.map((of) => offsetsOf(of, since, until));
+  const subject = leafHash(concat(...[since, until, ...offsets.flat()].map((value) => numberToBytesBE(value, 8))));
+
+  words.forEach(({ charter, ends }, i) => {
+    const group = groups[i]!;
+    const roster = applySetting(latest, { neededEpoch: 0, changes: [], charter }, group);
+    const hosted = [...partitions.keys()].filter((index) => partitions[index]!.group === group);
+    findings.push(checkWords(roster, group, subject, ends));
+    for (const word of ends) {
+      must(word.topic === firstPartition, "a node's word is about another topic");
+      must(
+        word.partitionCount === partitions.length && word.heights.length === hosted.length,
+        `the topic has ${word.partitionCount} partitions, by a node's word`,
+      );
+      must(word.dateMillis >= until, "a node's word is from before the period's end");
+      hosted.forEach((index, k) =>
+        must(reaches(bounds[index]!.after, word.heights[k]!, until), `partition ${index} goes on, by a node's word`),
+      );
+    }
+    for (const index of hosted) {
+      for (const end of [bounds[index]!.before, bounds[index]!.after].filter((end) => end !== undefined)) {
+        const header = end.headers[0]!;
+        must(header.partition === partitions[index]!.id && header.group === group, "an end is of another partition");
+        findings.push(checkCertifiedHeader(roster, end));
+      }
+    }
+  });
+  return {
+    valid: true,
+    kind: "period",
+    conclusive: findings.every(Boolean),
+    partitionId: firstPartition,
+    topic,
+    sinceMillis: String(since),
+    untilMillis: String(until),
+    partitions: offsets.map(([first, next], index) => ({
+      partitionId: partitions[index]!.id,
+      firstOffset: String(first),
+      nextOffset: String(next),
+    })),
+  };
+}
+
+/** The offsets of a period that none of these verdicts' exports has. The period is whole if there are none. */
+export function missingFrom(period: PeriodVerdict, verdicts: Verdict[]) {
+  const exports = verdicts
+    .filter((verdict) => verdict.kind === "export")
+    .sort((a, b) => Number(BigInt(a.firstOffset) - BigInt(b.firstOffset)));
+  return period.partitions.flatMap((wanted, partition) => {
+    const end = BigInt(wanted.nextOffset);
+    const gaps: { partition: number; firstOffset: string; nextOffset: string }[] = [];
+    let next = BigInt(wanted.firstOffset);
+    const held = exports.filter(({ partitionId }) => partitionId === wanted.partitionId);
+    for (const span of [...held, { firstOffset: wanted.nextOffset, nextOffset: wanted.nextOffset }]) {
+      const first = BigInt(span.firstOffset) < end ? BigInt(span.firstOffset) : end;
+      if (next < first) gaps.push({ partition, firstOffset: String(next), nextOffset: String(first) });
+      if (BigInt(span.nextOffset) > next) next = BigInt(span.nextOffset);
+    }
+    return gaps;
+  });
+}

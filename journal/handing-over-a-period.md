@@ -1,0 +1,63 @@
+# Handing over a period
+
+## The problem
+
+A model that played a bank's platform team needed 36 commands and 56 s to export one topic of 12 partitions between two times. Nothing showed that the files were all of it,
+and no command printed their messages. An export proves that nothing is missing *inside* its offsets. A period needs three more facts: where it starts in each partition, where it ends, and that there is no other partition.
+
+## The start
+
+Times never fall along a log. So any certified header from before the period bounds it from below, and it need not be the adjacent one. A header shows only hashes, so it discloses no neighbour.
+If that batch has expired, the trim point in a certified checkpoint does the same.
+
+## The end, and the count of partitions
+
+A header from after the period bounds it from above. But an idle partition has none, and one that was never written to has no batch at all. These were the options.
+
+| Option | Why it lost or won |
+|---|---|
+| Wait for a routine checkpoint. | With 30 days of retention they come 11 hours apart, and an empty partition has none. |
+| Publish a marker in each partition. | An auditor's app may not publish, and readers would get the markers. |
+| Let a reader ask for a checkpoint, as a publisher with an expired ID can. | That allows one a minute, so an export could wait 60 s. The governance log takes no requests, on purpose, so the count of partitions would stay unproven. |
+| Prove the count by all leaves of the tree of placements. | It shows the auditor every topic's name, and still needs a governance checkpoint from after the period. |
+| Take the count's date from the `governanceHeight` of the partitions' last batches. | This was the first guess, and it is wrong. A voter accepts an old governance height, so a lying leader chooses it. |
+| **A quorum's signed word.** | It won. One question to each node covers every partition and the count, at once, and logs nothing. |
+
+The word states the heights that the node has *attested*, and not those that it has seen certified. A quorum has attested whatever is acknowledged, so any quorum of words has an honest one that covers it.
+A liar that states too high a height is simply left out. The price is a new question in the client protocol, so a quorum must run this release.
+
+At first the words covered only the heights and the date. `DamagedFilesTest` then spliced two true periods into a third, valid one. Its claim still held, since any earlier header bounds the start, but
+its count of messages was too high, and a flipped bit in a time could give another true period. So the words now also sign the times and the offsets, and are asked for last.
+
+What it cannot give is a batch that is dated inside the period and certified after the words, as a change of leader can cause. The format says so. A follower does not lose such a batch,
+because each of its periods starts at the offsets where the last one ended, and not at a time.
+
+## The shape
+
+The period's proof is a file of its own beside ordinary exports. So the export's format did not change, old verifiers still read the parts, and `--follow` is only a series of periods.
+One file for everything would have been simpler to hand over, but could not be written in parallel.
+The proof is written last. Parts without it are reported as `MISSING`, so an export that was killed never looks whole.
+
+The keys of encrypted messages lie beside the export, 32 bytes for each message. A sealed record commits to its key, so they need no signature, and the same export can go to one party with keys and to another without.
+
+In CSV, text gets an apostrophe unless it begins with a letter or a bracket. Guarding only `=`, `+`, `-` and `@` stops formulas, but a spreadsheet still turns the reference `007` into 7.
+
+## Finding a message
+
+A key's partition could be computed, but publishers may choose partitions, Kafka's clients hash differently, and topics grow. A search that says "not there" must be right, so `tally find` reads everything.
+It shares the partitions among up to eight clients with different homes.
+
+## Measured
+
+Four members under `tally dev` and the command shared 16 cores of a busy machine, with the data in memory. The topic had 12 partitions and a million messages. Each command is a fresh JVM.
+
+| Command | Messages of 100 bytes | Of 1,000 bytes |
+|---|---|---|
+| `find --key --receipts`, three runs | 3.9, 3.7 and 4.0 s | 6.3, 5.4 and 4.6 s |
+| `export`, 975 MB | | 10.2 s |
+| `verify` | | 4.2 s |
+| `verify --messages`, JSON lines and CSV | | 23.4 and 23.1 s |
+| `anchor` | | 5.1 s |
+
+All but `find` had a heap of 200 MB. Anchoring 10,000 receipts took 5.0 s. The target for `find` was 3 s, and is missed. It took 10 s of CPU for the small messages and 13 to 15 for the large, so most of it does not depend on the bytes.
+`--messages` runs on one thread, to keep the order without holding an export in memory.
