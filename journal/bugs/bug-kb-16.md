@@ -1,4 +1,4 @@
-# KB-16: after a power cut, a backlog never cleared on two cores (open)
+# KB-16: after a power cut, a backlog never cleared on two cores
 
 **Found by** [a run of `storm.yaml`](../leader-changes-that-do-not-feed-themselves.md#on-real-processes), and by seed 90142 of `waves` in [the ninth promise check](../checks/the-ninth-promise-check.md).
 
@@ -24,4 +24,7 @@ The story `blackout` did not show it either, with 1.5 and 1.8 cores for a load t
 After the power cut the nodes use all that they have, and acknowledge nothing for 60 s. They renew 6,000 views in the first 20 s. One traced slice then took 31 s to be proposed and 26 s to be prepared, so they seem to work on all partitions at once and finish none.
 The last partition resumed 83 s after the restart, by when the load had ended. With seed 2 it was over a minute too. Part of that is cold code, which the story makes up to seven times slower at first.
 
-**Test.** `StarvedNodesTest#everyPartitionResumesWithinAMinuteOfAPowerCut` is marked as expected to fail. No fix has been tried.
+**Test.** `StarvedNodesTest#everyPartitionResumesWithinAMinuteOfAPowerCut` allows 60 s.
+
+**Fix.** With the replica's new turns and admission the last partition resumes after 52.6 s, and after 52.9 s with [fixed shares](../fixed-shares-for-recovery.md) too, so those add nothing here.
+The backlog now clears, but a cold node still needs most of a minute for it. The run on two real cores was not repeated.

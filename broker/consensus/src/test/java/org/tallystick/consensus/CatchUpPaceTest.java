@@ -2,10 +2,14 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.ViewQuery;
 
-/** One member returns 50 MB behind in one partition, while another partition has a trickle. The times are simulated. */
+/** One member returns 50 MB behind in one partition, while another partition has a trickle. The times are simulated, and answers cost nothing. */
 class CatchUpPaceTest {
     private static final long MILLISECOND = 1_000;
     private static final int HOME = 0;
@@ -26,7 +30,6 @@ class CatchUpPaceTest {
         }
         missedHeight = group.hosts.get(HOME).height(BULKY);
         returning.isUp = true;
-        trickle(500 * MILLISECOND);
     }
 
     private void trickle(long micros) {
@@ -35,21 +38,45 @@ class CatchUpPaceTest {
         }
     }
 
+    /** The nodes that answer go by this: see {@code PeerReadPoolTest}. */
     @Test
-    void aReturningNodeTakesItsTimeWhileTheOthersManageWithoutIt() {
+    void theOthersLiftTheirSharesOnlyOnceTheyLackAQuorum() {
+        Replica server = group.hosts.get(HOME).replica;
+        returning.sends = message -> !(message instanceof HistoryQuery);
+        group.hosts.get(4).isUp = false;
         trickle(1_500 * MILLISECOND);
+        assertThat(server.lacksQuorum()).isFalse();
 
-        assertThat(returning.height(BULKY)).isBetween(1L, missedHeight * 2 / 3);
+        group.hosts.get(5).holdsBackUntil = group.now + 700 * MILLISECOND;
+        trickle(600 * MILLISECOND);
+        assertThat(server.lacksQuorum()).as("while the bare quorum stalls").isFalse();
+
+        group.hosts.get(5).isUp = false;
+        trickle(1_300 * MILLISECOND);
+        assertThat(server.lacksQuorum()).isTrue();
     }
 
     @Test
-    void aReturningNodeHurriesOnceTheQuorumNeedsIt() {
-        long trickled = group.hosts.get(HOME).height(TRICKLING);
-        group.hosts.get(4).isUp = false;
-        group.hosts.get(5).isUp = false;
-        trickle(1_500 * MILLISECOND);
+    void whatIsProposedMeanwhileIsKeptAndTakenUnderOneCertificate() {
+        var sent = new ArrayList<PeerMessage>();
+        returning.sends = message -> sent.add(message) && !(message instanceof HistoryQuery);
+        for (int i = 100; i < 200; i++) {
+            group.submit(HOME, 0, i, List.of(BULKY), new byte[1]);
+            group.runFor(30 * MILLISECOND);
+        }
+        assertThat(returning.height(BULKY)).isZero();
+        assertThat(sent).noneMatch(ViewQuery.class::isInstance);
 
-        assertThat(returning.height(BULKY)).isEqualTo(missedHeight);
-        assertThat(group.hosts.get(HOME).height(TRICKLING)).isGreaterThan(trickled + 10);
+        sent.clear();
+        returning.sends = sent::add;
+        trickle(3_000 * MILLISECOND);
+
+        assertThat(sent)
+                .filteredOn(HistoryQuery.class::isInstance)
+                .isNotEmpty()
+                .allMatch(message -> message instanceof HistoryQuery query
+                        && (query.until().isEmpty() || query.until().equals(List.of(missedHeight))));
+        assertThat(returning.height(BULKY)).isEqualTo(missedHeight + 100);
+        assertThat(returning.log.get(BULKY)).hasSize((int) missedHeight + 2);
     }
 }

@@ -42,7 +42,7 @@ class JointViewChangeTest {
     private long sequence;
 
     @Test
-    void twoFrozenLeadersLoseThousandsOfPartitionsAtOnceAndNoLockIsShown() {
+    void twoFrozenLeadersLoseThousandsOfPartitionsAtOnePaceAndNoLockIsShown() {
         group.createPartitions(6_000);
         trade(SECOND);
         // One member's earlier pause does not make pauses usual.
@@ -54,9 +54,18 @@ class JointViewChangeTest {
         group.hosts.get(NEXT).isUp = false;
         trade(130 * MILLISECOND);
 
+        // The last partitions of each have yet to be moved, and no message waits for that.
+        for (int partition : List.of(PARTITION, PARTITION + 856 * MEMBERS, PARTITION + 1 + 856 * MEMBERS)) {
+            assertThat(timeToPublish(partition)).isLessThan(20 * MILLISECOND);
+        }
+        trade(SECOND);
+        assertThat(home.replica.status().ledBy().get(LEADER)
+                        + home.replica.status().ledBy().get(NEXT))
+                .as("a group that is nearly idle, or stalled, takes no more at a time than a busy one")
+                .isGreaterThan(1_000);
+        trade(4 * SECOND);
         assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
         assertThat(home.replica.status().ledBy().get(NEXT)).isZero();
-        assertThat(timeToPublish(PARTITION)).isLessThan(20 * MILLISECOND);
         assertThat(sent).noneMatch(NewViews.class::isInstance);
         assertThat(statementsIn(sent)).noneMatch(Statement.ViewChange.class::isInstance);
     }

@@ -626,6 +626,17 @@ class LeaderHealthTest {
     }
 
     @Test
+    void nothingIsHandedBackWhileAnotherMemberIsOutUnlessThatLasts() {
+        loseEverythingInAFreeze(0);
+        group.hosts.get(6).isUp = false;
+
+        pass(30 * SECOND);
+        assertThat(idlePartitionsOf(LEADER)).allMatch(id -> home.replica.viewOf(id) % MEMBERS != 0);
+
+        group.runUntil(() -> idlePartitionsOf(LEADER).stream().allMatch(id -> home.replica.viewOf(id) % MEMBERS == 0));
+    }
+
+    @Test
     void eachRelapseSlowsTheNextReturn() {
         var returns = new ArrayList<Long>();
         for (int freeze = 0; freeze < 2; freeze++) {

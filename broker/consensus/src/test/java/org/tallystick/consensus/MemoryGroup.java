@@ -15,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -406,6 +407,9 @@ final class MemoryGroup {
         /** Whether the network carries a message to that member. */
         BiPredicate<Integer, PeerMessage> reaches = (_, _) -> true;
 
+        /** Is told of each member whose links the replica wants made anew. */
+        IntConsumer onRedial = _ -> {};
+
         /** Sees what each flush writes. */
         Consumer<List<JournalRecord>> onSynced = _ -> {};
 
@@ -508,6 +512,11 @@ final class MemoryGroup {
             if (sends.test(message) && reaches.test(to, message)) {
                 deliver(to, message);
             }
+        }
+
+        @Override
+        public void redial(int to) {
+            onRedial.accept(to);
         }
 
         void deliver(int to, PeerMessage message) {

@@ -62,6 +62,14 @@ class MessageRangesTest {
     }
 
     @Test
+    void aQueryMayStateAnEndForSomeOfItsPartitions() {
+        var query = new HistoryQuery(
+                Purpose.CATCH_UP, 7, List.of(new Height(1, 0), new Height(2, 3)), List.of(Long.MAX_VALUE, 9L));
+
+        assertThat(ByteReader.decode(query.encode(), PeerMessage::read)).isEqualTo(query);
+    }
+
+    @Test
     void aListThatIsTooLongToReadCannotBeSent() {
         assertLongest(
                 HistoryQuery.MAX_PARTITIONS, n -> new HistoryQuery(Purpose.CATCH_UP, 0, nCopies(n, new Height(1, 0))));

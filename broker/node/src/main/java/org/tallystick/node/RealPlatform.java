@@ -64,6 +64,7 @@ final class RealPlatform implements Platform {
     InboundPeers inbound;
 
     private final NodeConfig config;
+    private final double cores;
     private final RollbackMark mark;
     private final LatestRoster rosters;
     private final InstantSource clock;
@@ -87,6 +88,7 @@ final class RealPlatform implements Platform {
             Thread.UncaughtExceptionHandler onFailure) {
         this.config = config;
         this.mark = mark;
+        cores = (double) Runtime.getRuntime().availableProcessors() / shared.groups;
         this.rosters = rosters;
         this.parts = parts;
         this.onFailure = onFailure;
@@ -154,6 +156,16 @@ final class RealPlatform implements Platform {
     }
 
     @Override
+    public long processorMicros() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
+    }
+
+    @Override
+    public double cores() {
+        return cores;
+    }
+
+    @Override
     public long dateMillis() {
         return clock.millis();
     }
@@ -218,6 +230,11 @@ final class RealPlatform implements Platform {
     @Override
     public PeerSender peers() {
         return peers;
+    }
+
+    @Override
+    public void redial(int member) {
+        outbound.hangUp(member);
     }
 
     @Override

@@ -17,7 +17,6 @@ class StarvedNodesTest {
     }
 
     @Test
-    @KnownBug("KB-16")
     void everyPartitionResumesWithinAMinuteOfAPowerCut() {
         meetsItsOwnTargets("starved-blackout");
     }

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.catchup;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,50 +19,28 @@ import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
-import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.wire.Standing;
 
-/** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
+/**
+ * Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. It asks as fast as they answer,
+ * since each of them holds its answers to a fixed share of its own time.
+ */
 public final class CatchUp {
     /** If a quorum has prepared the next batch, its certificate is probably on its way too. */
     private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
 
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
-    static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
-    private static final long REPLY_TIMEOUT_MICROS = 2 * Timings.SILENCE_MICROS;
-    private static final long MAX_GIVEN_UP = Timings.LONGEST_DELAY_MICROS / REPLY_TIMEOUT_MICROS;
-
-    /** The one query that may be open with a peer, and when the next may go. */
-    private static final class Source {
-        long queryId;
-        List<Partition> asked = List.of();
-        long askedAt;
-        /** No more than its replies have room for, so that the other partitions are left to other peers. */
-        int mostPartitions = HistoryQuery.MAX_PARTITIONS;
-
-        long busyUntil = Clock.NEVER;
-        /** When its heartbeat last led to a look at its claims. A liar can have 100,000, and send heartbeats without a pause. */
-        long promptedAt = Clock.NEVER;
-
-        /** Those that were given up for lost, oldest first. On a narrow line their replies come after all. */
-        final ArrayDeque<Query> givenUp = new ArrayDeque<>(0);
-        /** How long its last reply took, and when that came. */
-        long tookMicros;
-
-        long repliedAt = Clock.NEVER;
-    }
-
-    private record Query(long id, long askedAt) {}
+    private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
 
     /** Who is fetching one partition, and who has tried. */
     private static final class Turns {
@@ -77,8 +54,7 @@ public final class CatchUp {
     private final Core core;
     private final Peers peers;
     private final DiskState disk;
-    private final List<Source> sources;
-    private final CatchUpThrottle throttle;
+    private final List<HistorySource> sources;
     private final StripeFetcher stripes;
     private final ResumePoints resumePoints;
     private long lastQueryId;
@@ -90,36 +66,26 @@ public final class CatchUp {
         this.core = core;
         this.peers = peers;
         this.disk = disk;
-        throttle = new CatchUpThrottle(env, peers);
         resumePoints = new ResumePoints(env, core, peers);
-        stripes = new StripeFetcher(env, throttle, () -> ++lastQueryId);
+        stripes = new StripeFetcher(env, () -> ++lastQueryId);
         sources = IntStream.range(0, env.seat().size())
-                .mapToObj(_ -> new Source())
+                .mapToObj(_ -> new HistorySource(env.clock()))
                 .toList();
     }
 
-    public void onProposal(Proposal proposal) {
-        for (int i = 0; throttle.isBehind() && i < proposal.entries().size(); i++) {
-            throttle.onProposal(proposal.entries().get(i).batch().sizeBytes());
-        }
-    }
-
-    public void onHeartbeat(int member, Heartbeat heartbeat) {
-        if (heartbeat.survey() == null && !heartbeat.heights().isEmpty()) {
-            throttle.onProgress(member);
-        }
+    public void onHeartbeat(int member) {
         // Some leader's batches may reach this node only by fetching, and its clients wait for those.
-        if (peers.fitness.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
-            Source source = sources.get(member);
-            if (env.since(source.promptedAt) >= Timings.TICK_MICROS) {
-                source.promptedAt = env.now();
-                fetchFrom(peers.get(member));
-            }
+        HistorySource source = sources.get(member);
+        if (peers.fitness.unfit() != 0
+                && peers.standing() != Standing.CATCHING_UP
+                && !disk.isBehind()
+                && source.isFree()
+                && source.tryPrompt()) {
+            fetchFrom(peers.get(member));
         }
     }
 
     public void step() {
-        throttle.setBehind(peers.standing() == Standing.CATCHING_UP);
         stripes.expire();
         resumePoints.step();
         takeStripes();
@@ -132,9 +98,8 @@ public final class CatchUp {
             askForStripes();
             return;
         }
-        Source source = sources.get(peer.member);
-        boolean isAwaited = reply.id() == source.queryId && !source.asked.isEmpty();
-        measure(source, reply.id(), isAwaited);
+        HistorySource source = sources.get(peer.member);
+        HistorySource.Query awaited = source.onReply(reply.id());
         boolean helped = false;
         boolean lacksRoom = false;
         long replyBytes = 0;
@@ -155,34 +120,46 @@ public final class CatchUp {
                 if (partition.certifiedHeight() > heightBefore
                         || ((hasRoom || makesRoom(partition, range, start)) && core.onRange(partition, range, start))) {
                     helped = true;
-                    if (isAwaited) {
-                        stripes.onSupplied(peer, partition, range, env.since(source.askedAt));
+                    if (awaited != null) {
+                        stripes.onSupplied(peer, partition, range, env.since(awaited.askedAt()));
                     }
                 }
                 bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
-                // To the back of the line, so that a long partition does not starve the others.
+                // Where clients wait, a long partition must not starve the others. A node that is behind finishes
+                // each in turn instead, since from then on the live proposals keep that one level.
                 Peer.Claim claim = peer.claims.get(partition.id);
-                if (claim != null) {
+                if (claim != null && peers.isCaughtUp()) {
                     peer.claims.putLast(partition.id, claim);
                 }
             }
         }
         takeStripes();
-        if (isAwaited) {
-            source.mostPartitions = replyBytes > HistoryServer.REPLY_BYTES / 2
-                    ? Math.min(2 * reply.ranges().size(), HistoryQuery.MAX_PARTITIONS)
-                    : HistoryQuery.MAX_PARTITIONS;
-            source.asked.stream()
-                    .map(turns::of)
-                    .forEach(turn -> turn.reservedUntil = Math.min(turn.reservedUntil, env.now()));
-            source.asked = List.of();
-            throttle.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
+        if (awaited != null) {
+            source.onAnswered(peer, helped ? replyBytes : 0, reply.ranges().size());
+            for (Partition partition : awaited.partitions()) {
+                // What it has kept behind a gap is taken at the end of this turn, and must not be asked for meanwhile.
+                boolean isJoined =
+                        !peers.isCaughtUp() && !partition.slots().isEmpty() && endOfGap(partition) == Long.MAX_VALUE;
+                Turns turn = turns.of(partition);
+                turn.reservedUntil = Math.min(turn.reservedUntil, env.now() + (isJoined ? 1 : 0));
+            }
             // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
-            source.busyUntil = env.now() + (lacksRoom ? REPLY_TIMEOUT_MICROS : helped ? 0 : Lag.GRACE_MICROS);
+            source.rest(
+                    lacksRoom
+                            ? HistorySource.REPLY_TIMEOUT_MICROS
+                            : helped ? sparedMicros(peer, replyBytes) : Lag.GRACE_MICROS);
             if (helped) {
                 fetch();
             }
         }
+    }
+
+    /** A peer that is short of CPU or disk has no share to spare, and a bare quorum waits for it. So the others supply the bulk. */
+    private long sparedMicros(Peer peer, long replyBytes) {
+        long micros = Math.min(4 * peers.excessStrainMicros(peer), Timings.SILENCE_MICROS);
+        return peers.lacksQuorum()
+                ? 0
+                : micros * Math.min(replyBytes, HistoryServer.REPLY_BYTES) / HistoryServer.REPLY_BYTES;
     }
 
     /**
@@ -202,32 +179,12 @@ public final class CatchUp {
         return freed >= 2L * range.sizeBytes();
     }
 
-    /** A reply that comes late shows that the later ones are queued and not lost. Asking again would only put copies in their way (P7). */
-    private void measure(Source source, long id, boolean isAwaited) {
-        long askedAt = isAwaited ? source.askedAt : Clock.NEVER;
-        while (!source.givenUp.isEmpty() && source.givenUp.getFirst().id() <= id) {
-            Query query = source.givenUp.removeFirst();
-            askedAt = query.id() == id ? query.askedAt() : askedAt;
-        }
-        if (askedAt != Clock.NEVER) {
-            source.tookMicros = env.since(askedAt);
-            source.repliedAt = env.now();
-            if (!source.asked.isEmpty()) {
-                source.busyUntil = Math.max(source.busyUntil, source.askedAt + patienceMicros(source));
-            }
-        }
-    }
-
-    /** How long a reply may take, by what the last one took. */
-    private long patienceMicros(Source source) {
-        boolean isRecent = env.since(source.repliedAt) < Timings.LONGEST_DELAY_MICROS;
-        return isRecent ? Math.min(2 * source.tookMicros, Timings.LONGEST_DELAY_MICROS) : 0;
-    }
-
     /** It goes by what more than f peers need, so that a liar cannot keep partitions to itself by answering slowly. */
     private long reservationMicros() {
-        long[] patience =
-                sources.stream().mapToLong(this::patienceMicros).sorted().toArray();
+        long[] patience = sources.stream()
+                .mapToLong(HistorySource::patienceMicros)
+                .sorted()
+                .toArray();
         return Math.max(
                 RESERVATION_MICROS, patience[patience.length - 1 - env.seat().maxFaulty()]);
     }
@@ -251,11 +208,6 @@ public final class CatchUp {
         }
     }
 
-    /** True while this replica is catching up with peers that are moving on without it. */
-    public boolean isChasing() {
-        return throttle.isBehind() && throttle.isLive();
-    }
-
     public ResumePoints resumePoints() {
         return resumePoints;
     }
@@ -268,23 +220,25 @@ public final class CatchUp {
     private void fetch() {
         List<Peer> others = peers.others();
         firstToAsk = (firstToAsk + 1) % others.size();
-        for (int i = 0; i < others.size() && !disk.isBehind() && throttle.allowsQuery(); i++) {
+        for (int i = 0; i < others.size() && !disk.isBehind(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
-            if (peers.isAlive(peer.member) && isFree(peer.member)) {
-                fetchFrom(peer);
+            boolean mayHaveMore = peers.isAlive(peer.member);
+            while (mayHaveMore && sources.get(peer.member).isFree()) {
+                mayHaveMore = fetchFrom(peer);
             }
         }
         askForStripes();
     }
 
-    private boolean isFree(int member) {
-        return env.now() >= sources.get(member).busyUntil;
-    }
-
-    private void fetchFrom(Peer peer) {
+    /** Returns true if it has asked for as many partitions as a reply has room for. */
+    private boolean fetchFrom(Peer peer) {
         if (!core.takesHistory()) {
-            return;
+            return false;
         }
+        HistorySource source = sources.get(peer.member);
+        // An unfit peer may be frozen, starved or lying, and would keep a partition for its whole turn. So others go
+        // first.
+        long extraMicros = (peers.fitness.unfit() >> peer.member & 1) != 0 ? LEFT_TO_OTHERS_MICROS : 0;
         var asked = new ArrayList<Partition>();
         long reservationMicros = reservationMicros();
         Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
@@ -294,29 +248,18 @@ public final class CatchUp {
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
             if (partition != null
-                    && isDue(partition, entry.getValue(), throttle.extraWaitMicros(peer.member))
+                    && isDue(partition, entry.getValue(), extraMicros)
                     && !isInInbox(partition, entry.getValue())
                     && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
                 asked.add(partition);
-                if (asked.size() == sources.get(peer.member).mostPartitions) {
+                if (asked.size() == source.mostPartitions()) {
                     break;
                 }
             }
         }
         if (!asked.isEmpty()) {
-            Source source = sources.get(peer.member);
-            if (!source.asked.isEmpty()) {
-                if (source.givenUp.size() == MAX_GIVEN_UP) {
-                    source.givenUp.removeFirst();
-                }
-                source.givenUp.add(new Query(source.queryId, source.askedAt));
-            }
-            source.queryId = ++lastQueryId;
-            throttle.charge(HistoryServer.REPLY_BYTES);
-            source.asked = asked;
-            source.askedAt = env.now();
-            source.busyUntil = env.now() + Math.max(REPLY_TIMEOUT_MICROS, patienceMicros(source));
+            source.onAsked(++lastQueryId, asked);
             List<Height> after = asked.stream()
                     .map(partition -> new Height(
                             partition.id,
@@ -325,8 +268,28 @@ public final class CatchUp {
                                     Objects.requireNonNull(peer.claims.get(partition.id))
                                             .latest())))
                     .toList();
-            env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, source.queryId, after));
+            boolean asksForGaps =
+                    !peers.isCaughtUp() && core.partitions().catalog().has(LevelRule.QUERIES_END_WITH_THE_GAP);
+            List<Long> until =
+                    asksForGaps ? asked.stream().map(CatchUp::endOfGap).toList() : List.of();
+            env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, lastQueryId, after, until));
         }
+        return asked.size() == source.mostPartitions();
+    }
+
+    /** The height after which the replica has kept every proposal with its certificate, as far as those go. MAX_VALUE if it has none. */
+    private static long endOfGap(Partition partition) {
+        long end = Long.MAX_VALUE;
+        for (Slot slot : partition.slots().reversed()) {
+            if (slot.isClosed() || !slot.hasCertificate()) {
+                continue;
+            }
+            if (end != Long.MAX_VALUE && slot.leaf.height() < end) {
+                break;
+            }
+            end = slot.leaf.height() - 1;
+        }
+        return end > partition.certifiedHeight() ? end : Long.MAX_VALUE;
     }
 
     private boolean isDue(Partition partition, Peer.Claim claim, long extraMicros) {
@@ -353,7 +316,7 @@ public final class CatchUp {
      */
     private boolean isInInbox(Partition partition, Peer.Claim claim) {
         return 2 * peers.get(partition.leader()).proposalWaitMicros(env.now()) >= Lag.GRACE_MICROS
-                && env.since(claim.since()) < REPLY_TIMEOUT_MICROS
+                && env.since(claim.since()) < HistorySource.REPLY_TIMEOUT_MICROS
                 && (partition.slots().isEmpty()
                         || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);
     }
@@ -361,13 +324,15 @@ public final class CatchUp {
     /**
      * A partition is fetched from one peer at a time, and from more than f in turn, so one of them is honest. A peer gets a second
      * turn sooner only if no other has wanted it. Liars could otherwise pass the partition back and forth, and never answer.
+     * One that owes an answer lets the others go first too, though not for as long.
      */
     private boolean tryReserve(Partition partition, Peer peer, long micros) {
         Turns turn = turns.of(partition);
         boolean hasHadTurn = (turn.fetchedFrom >> peer.member & 1) != 0;
         // A new leader that sat out a liar's turn would be accused of the delay.
         boolean isUrgent = !hasHadTurn && partition.isLeader() && partition.awaitsBase() && peers.isCaughtUp();
-        if (!isUrgent && env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
+        long firstTurnMicros = sources.get(peer.member).isInArrears() ? LEFT_TO_OTHERS_MICROS / 2 : 0;
+        if (!isUrgent && env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : firstTurnMicros)) {
             return false;
         }
         int tried = turn.fetchedFrom | 1 << peer.member;

@@ -29,10 +29,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 final class StripeFetcher {
     private static final int MAX_STRIPES_PER_PEER = 3;
     private static final int MAX_STRIPES = 32;
-    private static final long MAX_HELD_BYTES = (long) MAX_STRIPES * HistoryServer.RANGE_BYTES;
-
-    /** A connection that has been idle takes about so many to send a range. */
-    private static final int ROUND_TRIPS_PER_RANGE = 8;
+    private static final long MAX_HELD_BYTES = (long) MAX_STRIPES * HistoryServer.REPLY_BYTES;
 
     private static final class Stripe {
         final int member;
@@ -75,7 +72,6 @@ final class StripeFetcher {
     }
 
     private final Environment env;
-    private final CatchUpThrottle throttle;
     private final LongSupplier queryIds;
     private final LinkedHashMap<Partition, Run> runs = new LinkedHashMap<>();
     private final Map<Long, Stripe> openByQuery = new HashMap<>();
@@ -85,9 +81,8 @@ final class StripeFetcher {
     private final int[] open;
     private final long[] promptMicros;
 
-    StripeFetcher(Environment env, CatchUpThrottle throttle, LongSupplier queryIds) {
+    StripeFetcher(Environment env, LongSupplier queryIds) {
         this.env = env;
-        this.throttle = throttle;
         this.queryIds = queryIds;
         windows = new int[env.seat().size()];
         open = new int[windows.length];
@@ -95,7 +90,7 @@ final class StripeFetcher {
     }
 
     private static boolean isFull(CertifiedRange range) {
-        return range.sizeBytes() >= HistoryServer.RANGE_BYTES / 2
+        return range.sizeBytes() >= HistoryServer.REPLY_BYTES / 4
                 || range.batches().size() >= Limits.MAX_RANGE_BATCHES / 2;
     }
 
@@ -109,16 +104,13 @@ final class StripeFetcher {
         long batches = range.batches().size();
         run.strideBatches = batches - batches / 8;
         run.filledAt = env.now();
-        // A slower answer shows that the link or the peer is the limit, and more stripes would only queue there.
-        promptMicros[peer.member] =
-                ROUND_TRIPS_PER_RANGE * Math.min(peer.roundTripMicros(), Timings.MAX_DISTANCE_MICROS)
-                        + 2 * Timings.HEARTBEAT_MICROS;
+        promptMicros[peer.member] = HistorySource.promptMicros(peer);
         int change = tookMicros <= promptMicros[peer.member] ? 1 : -1;
         windows[peer.member] = Math.clamp(windows[peer.member] + change, 0, MAX_STRIPES_PER_PEER);
     }
 
     void ask(Peer peer) {
-        while (open[peer.member] < windows[peer.member] && stripeCount() < MAX_STRIPES && throttle.allowsQuery()) {
+        while (open[peer.member] < windows[peer.member] && stripeCount() < MAX_STRIPES) {
             Run run = nextRunFor(peer);
             if (run == null) {
                 return;
@@ -129,7 +121,6 @@ final class StripeFetcher {
             runs.putLast(run.partition, run);
             openByQuery.put(id, stripe);
             open[peer.member]++;
-            throttle.charge(HistoryServer.RANGE_BYTES);
             var after = new Height(run.partition.id, stripe.afterHeight);
             env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, id, List.of(after)));
         }

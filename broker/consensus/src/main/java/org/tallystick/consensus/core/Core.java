@@ -272,6 +272,12 @@ public final class Core {
         return partition;
     }
 
+    /** A veto on one of its leaves may have ended. */
+    public void retry(Partition partition) {
+        partition.hasStuckSlots = true;
+        partition.markChanged();
+    }
+
     /** Leaves may have been waiting for their partition or their governance height. */
     public void retryAll() {
         ordering.retryAll();
@@ -294,9 +300,8 @@ public final class Core {
         shared.listener().onEpoch();
     }
 
-    /** @param isFarBehind then most leaves lack their parents, and will come again with them from a peer's history */
-    public void onHeartbeatDue(boolean isFarBehind) {
-        rounds.expire(clock.now(), isFarBehind);
+    public void onHeartbeatDue() {
+        rounds.expire(clock.now());
         recoveries.takeLoggedSignatures();
         if (follower != null) {
             follower.confirmNoneLacking();

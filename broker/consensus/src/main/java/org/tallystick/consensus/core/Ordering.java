@@ -14,13 +14,18 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 
 /** The normal case: takes each proposed leaf through PREPARE, COMMIT and ATTEST to its certificate. */
 final class Ordering {
     /** A whole pipeline, in case this replica is late in entering its view. */
     private static final int MAX_LEAVES_OF_OTHER_VIEWS = Limits.MAX_RANGE_BATCHES / 2;
+
+    /** Fewer leaves than this are no backlog, and each is attested. */
+    private static final int LEAST_KEPT_RUN = 8;
 
     private final Partition.Shared shared;
     private final Clock clock;
@@ -148,7 +153,44 @@ final class Ordering {
                 && slots.getFirst().leaf.height() > partition.chain.tipHeight() + 1;
     }
 
+    /**
+     * A replica that has closed a gap may have kept many leaves behind it, each with a quorum's attestations. It takes them like a fetched
+     * range, under one certificate. The last is left to be attested, which stands for them all. Returns true if it has taken any.
+     */
+    private boolean certifyKeptRun(Partition partition) {
+        var run = new ArrayList<Slot>();
+        long bytes = 0;
+        for (Slot slot : partition.slots()) {
+            if (slot.isClosed || slot.leaf.height() <= partition.certifiedHeight()) {
+                continue;
+            }
+            boolean follows = run.isEmpty()
+                    ? slot.batch.follows(partition.chain.certified())
+                    : slot.batch.follows(run.getLast().batch);
+            if (!follows
+                    || needsVotes(slot)
+                    || !vetoes.mayStore(slot.batch)
+                    || run.size() == Limits.MAX_RANGE_BATCHES / 2
+                    || bytes > Limits.MIB) {
+                break;
+            }
+            run.add(slot);
+            bytes += slot.batch.sizeBytes();
+        }
+        if (run.size() < LEAST_KEPT_RUN) {
+            return false;
+        }
+        run.removeLast();
+        Slot last = run.getLast();
+        QuorumProof certificate = last.round.quorum(Phase.ATTEST).proofOf(last.index);
+        List<Batch> batches = run.stream().map(slot -> slot.batch).toList();
+        return certification.adopt(partition, new CertifiedRange(batches, certificate), null);
+    }
+
     private void retryEach(Partition partition) {
+        for (boolean mayHaveRun = true; mayHaveRun; ) {
+            mayHaveRun = partition.slots().size() >= LEAST_KEPT_RUN && certifyKeptRun(partition);
+        }
         partition.hasStuckSlots = false;
         long heldHeight = 0;
         for (Slot slot : List.copyOf(partition.slots())) {

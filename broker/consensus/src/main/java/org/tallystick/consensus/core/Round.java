@@ -38,7 +38,7 @@ final class Round {
     private final VoteCount[] voteCounts;
     private final BitSet[] unsaid = new BitSet[PHASES];
     private boolean hasUnsaid;
-    private final int quorum;
+    final int quorum;
 
     Round(Seat seat, Clock clock, int proposer, Proposal proposal, BitSet admitted, Partitions partitions) {
         this.proposer = proposer;

@@ -31,7 +31,6 @@ public final class Rounds {
 
     private static final int REMEMBERED_ROUNDS = 1 << 14;
     public static final long LIFETIME_MICROS = 30_000_000;
-    private static final long LIFETIME_FAR_BEHIND_MICROS = 1_000_000;
 
     private record EarlyVote(Phase phase, SignedVote vote) {}
 
@@ -176,10 +175,9 @@ public final class Rounds {
                 && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 8 * quarters;
     }
 
-    void expire(long now, boolean isFarBehind) {
-        long lifetime = isFarBehind ? LIFETIME_FAR_BEHIND_MICROS : LIFETIME_MICROS;
+    void expire(long now) {
         for (Share share : shares) {
-            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > lifetime) {
+            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > LIFETIME_MICROS) {
                 share.rounds.getFirst().forEachOpenSlot(this::close);
             }
         }

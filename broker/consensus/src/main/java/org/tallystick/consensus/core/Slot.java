@@ -82,6 +82,11 @@ public final class Slot {
         return isLocked;
     }
 
+    /** True once a quorum has attested it, so that it lacks nothing but its parent. */
+    public boolean hasCertificate() {
+        return votes(Phase.ATTEST) >= round.quorum;
+    }
+
     public boolean isClosed() {
         return isClosed;
     }

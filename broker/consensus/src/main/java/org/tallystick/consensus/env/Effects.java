@@ -30,11 +30,14 @@ public interface Effects {
 
     /**
      * Until the next call, proposals and envelopes for these members had better be dropped than queued. A node that wakes
-     * to a heap of stale ones works through it flat out, whereas catching up is paced, and needs one proof for many batches.
+     * to a heap of stale ones checks a proof for each, whereas catching up needs one for many batches.
      *
      * @param members bit m is set if member m has gone silent to more than f, and a quorum is going on without it
      */
     void absent(long members);
+
+    /** The connections to this member may be dead. All are closed and made anew, and what waits in them is lost. */
+    default void redial(int member) {}
 
     /** Bit m is set while member m is silent, and the rest of a quorum goes on without it. It is only a hint for its clients. */
     default void missed(long members) {}

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Environment;
@@ -56,6 +57,9 @@ public final class Lag {
 
     public void step() {
         for (Peer peer : peers.others()) {
+            if (!peers.isCaughtUp() && peer.head != null && peer.claimsSortedAt < peer.headAt) {
+                putLongestGapsFirst(peer);
+            }
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
                 raiseTarget(peer);
             } else if (peer.head != null && env.since(peer.headAt) / 2 > peer.lastLapMicros) {
@@ -70,6 +74,17 @@ public final class Lag {
         if (shortage.mayStayAway() && isOutrun()) {
             shortage.stayAway();
         }
+    }
+
+    /** Their live proposals take the most memory while they wait. The governance log comes before all, since it creates the others. */
+    private void putLongestGapsFirst(Peer peer) {
+        peer.claimsSortedAt = env.now();
+        record Gap(int partition, Peer.Claim claim, long batches) {}
+        var gaps = new ArrayList<Gap>(peer.claims.size());
+        peer.claims.forEach((id, claim) -> gaps.add(new Gap(
+                id, claim, id == Catalog.GOVERNANCE_PARTITION ? Long.MAX_VALUE : claim.latest - certified.get(id))));
+        gaps.sort(Comparator.comparingLong(Gap::batches).reversed());
+        gaps.forEach(gap -> peer.claims.putLast(gap.partition, gap.claim));
     }
 
     /** Liars can bring this about, so it only keeps a node away that has lately found itself short. */

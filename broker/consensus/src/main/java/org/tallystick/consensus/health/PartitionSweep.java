@@ -23,11 +23,13 @@ final class PartitionSweep {
         return next != Integer.MAX_VALUE;
     }
 
-    /** Goes on until the visitor has returned true for so many partitions, or has seen the last. */
-    void advance(int most, Predicate<Partition> visitor) {
-        for (int left = most; left > 0 && next < partitions.size(); next++) {
-            left -= visitor.test(partitions.get(next)) ? 1 : 0;
+    /** Goes on until the visitor has returned true for so many partitions, or has seen the last. Returns for how many it has. */
+    int advance(int most, Predicate<Partition> visitor) {
+        int count = 0;
+        for (; count < most && next < partitions.size(); next++) {
+            count += visitor.test(partitions.get(next)) ? 1 : 0;
         }
         next = next < partitions.size() ? next : Integer.MAX_VALUE;
+        return count;
     }
 }

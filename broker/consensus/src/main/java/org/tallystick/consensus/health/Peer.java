@@ -116,6 +116,8 @@ public final class Peer {
     /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
     public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
 
+    long claimsSortedAt = Clock.NEVER;
+
     /** How long its last proposal waited for this replica's thread, and when that was. */
     private long proposalWaitMicros;
 

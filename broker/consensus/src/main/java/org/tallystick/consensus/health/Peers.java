@@ -19,6 +19,7 @@ public final class Peers {
     private final List<Peer> others;
     final BeatDetector beats;
     final Verdicts verdicts;
+    private final Redials redials;
     public final Detours detours;
     public final LeaderFitness fitness;
 
@@ -52,6 +53,7 @@ public final class Peers {
         beats = new BeatDetector(env, usual);
         fitness = new LeaderFitness(env, this, timeout, lateness);
         verdicts = new Verdicts(env, this);
+        redials = new Redials(env, this);
         detours = new Detours(env, this);
     }
 
@@ -150,6 +152,28 @@ public final class Peers {
         return member == env.self() ? hasSelfSteppedDown : isAlive(member) && get(member).hasSteppedDown;
     }
 
+    /**
+     * True if too few are left to certify anything, by their own word or their silence. Being late is not enough. Only this lifts the
+     * limits on catching up, since there is no live work then.
+     */
+    public boolean lacksQuorum() {
+        int voting = 0;
+        for (int member = 0; member < env.seat().size(); member++) {
+            voting += isVoting(member) || hasSteppedDown(member) ? 1 : 0;
+        }
+        return voting < env.seat().quorum();
+    }
+
+    /** True while this node is behind and a quorum goes on without it. History will bring it their views, so it asks for none. */
+    public boolean isOnlyListening() {
+        return !isCaughtUp() && !lacksQuorum();
+    }
+
+    /** How much more the peer says that its disk and processor delay a slice than those of f + 1 peers do. */
+    public long excessStrainMicros(Peer peer) {
+        return Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+    }
+
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
     public long quorumSilenceMicros() {
         return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
@@ -180,6 +204,7 @@ public final class Peers {
         fitness.update();
         verdicts.update();
         detours.update();
+        redials.update();
         fitness.reportAbsent();
     }
 

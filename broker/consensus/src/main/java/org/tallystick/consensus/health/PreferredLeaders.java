@@ -19,7 +19,13 @@ public final class PreferredLeaders {
 
     private static final int LEAST_LARGEST_STEP = 16;
 
+    /** One that is out for longer may be out for days, and the others must not lead its share and each other's meanwhile. */
+    private static final long LONGEST_HOLD_MICROS = 4 * Timings.PROBATION_MICROS;
+
     private static final class Return {
+        /** When it last had served its probation, or else when this node began to look. */
+        long trustedAt = Clock.NEVER;
+
         /** The size of the last step, or 0 before the first. */
         int size;
 
@@ -53,16 +59,31 @@ public final class PreferredLeaders {
             lookedAt = env.now();
             borrowed = partitions.all().stream().filter(this::mayHandBack).toList();
         }
+        boolean isAnyOut = isAnyMemberOut();
         for (Peer peer : peers.others()) {
             Return back = returns[peer.member];
             if (back.size > 0 && peer.wellSince > back.handedAt) {
                 back.relapses.onTrouble(env.since(back.handedAt));
                 back.size = 0;
             }
-            if (peers.verdicts.hasServedProbation(peer.member)) {
+            if (!isAnyOut && peers.verdicts.hasServedProbation(peer.member)) {
                 takeStepIfDue(peer.member, back);
             }
         }
+    }
+
+    /** The group is then busy with that member's partitions or its catching up, and has less to spare. A liar's turn at this ends too. */
+    private boolean isAnyMemberOut() {
+        boolean isAnyOut = false;
+        for (Peer peer : peers.others()) {
+            Return back = returns[peer.member];
+            if (back.trustedAt == Clock.NEVER || peers.verdicts.hasServedProbation(peer.member)) {
+                back.trustedAt = env.now();
+            }
+            boolean isOut = !peers.isVoting(peer.member) || peers.fitness.isQuiet(peer.member);
+            isAnyOut |= isOut && env.since(back.trustedAt) < LONGEST_HOLD_MICROS;
+        }
+        return isAnyOut;
     }
 
     private void takeStepIfDue(int member, Return back) {

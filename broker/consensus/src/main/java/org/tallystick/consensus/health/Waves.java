@@ -2,7 +2,6 @@ package org.tallystick.consensus.health;
 
 import java.util.function.LongSupplier;
 import org.tallystick.consensus.env.Clock;
-import org.tallystick.consensus.env.Timings;
 
 /**
  * Keeps a group's leaders proposing at the same moment. One sync and one envelope then serve all their bundles in each round of votes,
@@ -38,7 +37,6 @@ public final class Waves {
     private final LongSupplier intervalMicros;
     private long beganAt = Clock.NEVER;
     private long relayedAt = Clock.NEVER;
-    private long busyAt = Clock.NEVER;
 
     /** When this wave would have begun, had this node's turn not been late. */
     private long dueAt = Clock.NEVER;
@@ -98,7 +96,6 @@ public final class Waves {
 
         long last = lastGapMicros < 2 * intervalMicros() ? leaders : 0;
         expected = Long.bitCount(last) >= BUSY_LEADERS ? last | previousLeaders : last & previousLeaders;
-        busyAt = Long.bitCount(last) >= BUSY_LEADERS ? clock.now() : busyAt;
         previousLeaders = last;
         leaders = 0;
     }
@@ -114,11 +111,6 @@ public final class Waves {
             long offset = Math.min(clock.since(dueAt), intervalMicros() / 2) - intervalMicros() / TRIP_DIVISOR;
             correctionMicros = offset / CORRECTION_DIVISOR;
         }
-    }
-
-    /** True if waves of several leaders have lately followed each other without a pause. */
-    boolean isBusy() {
-        return clock.since(busyAt) < Timings.SILENCE_MICROS;
     }
 
     private long windowMicros() {

@@ -29,6 +29,13 @@ public record HistoryReply(Purpose purpose, long id, List<CertifiedRange> ranges
         this(purpose, id, ranges, List.of());
     }
 
+    /** About the size of its ranges. */
+    public long sizeBytes() {
+        return ranges instanceof EncodedRanges encoded
+                ? encoded.sizeBytes()
+                : ranges.stream().mapToLong(CertifiedRange::sizeBytes).sum();
+    }
+
     public Map<Integer, LogStart> startsByPartition() {
         var byPartition = new HashMap<Integer, LogStart>();
         starts.forEach(start -> byPartition.put(start.trim().partition(), start));
@@ -45,6 +52,12 @@ public record HistoryReply(Purpose purpose, long id, List<CertifiedRange> ranges
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).u8(purpose.ordinal()).i64(id).list(ranges).list(starts);
+        out.u8(TYPE).u8(purpose.ordinal()).i64(id);
+        if (ranges instanceof EncodedRanges encoded) {
+            encoded.write(out);
+        } else {
+            out.list(ranges);
+        }
+        out.list(starts);
     }
 }

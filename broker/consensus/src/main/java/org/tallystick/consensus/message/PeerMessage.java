@@ -67,7 +67,8 @@ public sealed interface PeerMessage extends Encodable
             case ViewQuery.TYPE -> ViewQuery.readBody(in);
             case Introduction.TYPE -> Introduction.readBody(in);
             case Rejoin.TYPE -> Rejoin.readBody(in);
-            case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
+            case HistoryQuery.TYPE -> HistoryQuery.readBody(in, false);
+            case HistoryQuery.TYPE_WITH_ENDS -> HistoryQuery.readBody(in, true);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);

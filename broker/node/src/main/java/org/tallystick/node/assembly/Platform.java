@@ -41,6 +41,12 @@ public interface Platform {
 
     long dateMillis();
 
+    /** How much processor time the calling thread has had. */
+    long processorMicros();
+
+    /** How many the node may use for this group. */
+    double cores();
+
     // Threads
 
     /** One source's way to the replica's thread. That thread calls {@link NodeAssembly#turn} when it has input, or is due. */
@@ -97,6 +103,9 @@ public interface Platform {
 
     /** See {@link Effects#absent}. */
     void setAbsent(long members);
+
+    /** See {@link Effects#redial}. */
+    void redial(int member);
 
     /** See {@link Effects#rejected}. */
     void reject(int member, InvalidProofException problem);

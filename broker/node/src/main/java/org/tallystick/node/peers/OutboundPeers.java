@@ -95,8 +95,8 @@ public final class OutboundPeers implements PeerSender {
     /** What may pile up for a peer that is not reading. Beyond it, catching up is cheaper than working through it. */
     private static int maxQueuedBytes(Lane lane) {
         return switch (lane) {
-            case VOTES, HISTORY -> 8 * Limits.MIB;
-            case REQUESTS, VIEWS -> 16 * Limits.MIB;
+            case VOTES -> 8 * Limits.MIB;
+            case REQUESTS, VIEWS, HISTORY -> 16 * Limits.MIB;
             case PROPOSALS -> 32 * Limits.MIB;
         };
     }
@@ -109,6 +109,11 @@ public final class OutboundPeers implements PeerSender {
     /** Closes every connection, and so drops all that the peers have yet to read. Each is then made anew. */
     public void hangUp() {
         routes.forEach(route -> route.links.values().forEach(OutboundLink::hangUp));
+    }
+
+    /** The same for one peer. */
+    public void hangUp(int member) {
+        routes.forEach(route -> Objects.requireNonNull(route.links.get(member)).hangUp());
     }
 
     /** See {@link org.tallystick.consensus.Effects#absent}. */

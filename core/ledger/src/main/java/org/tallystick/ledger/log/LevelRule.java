@@ -58,6 +58,9 @@ public enum LevelRule {
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
 
+    /** A node that is catching up tells its peers where each gap ends. */
+    QUERIES_END_WITH_THE_GAP(FormatLevel.FOURTH),
+
     /** To Kafka's clients, a record's offset bears the mark of the last recovery before it. */
     KAFKA_OFFSETS_JUMP(FormatLevel.FOURTH),
 

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,11 +36,13 @@ class RebuildTest {
     private static final int ARCHIVED = 4;
 
     /**
-     * Of 1 MiB each. While the others serve clients, {@code CatchUpThrottle} lets it fetch 8 MiB at once and then 8 MB a second, however
+     * Of 1 MiB each. Its six sources together get 8 MB a second across, however
      * fast the machine is. So what is left after the power cut takes over 11 s, and the first line of progress is due after 6 s. And the
      * count of fetched bytes, which is up to a second old, cannot hide that the rebuild is over.
      */
     private static final int LARGE_BATCHES = 160;
+
+    private static final long MILLIS_PER_MIB = 786;
 
     private static final List<Double> RTT_MILLIS = List.of(0.0, 0.0, 0.0, 300.0, 0.0, 0.0, 0.0);
 
@@ -49,6 +52,8 @@ class RebuildTest {
     @Test
     void anEmptyDiskIsRebuiltDespiteALyingSourceADyingOneAndAPowerCutHalfWay() throws Exception {
         try (var recordedExchange = RecordedExchange.spreadOut(folder, RTT_MILLIS)) {
+            // It is not recorded, so the checker excuses nothing for it.
+            recordedExchange.exchange.begin(Fault.SLOW_HISTORY, Set.of(0, 1, 2, 4, LIAR, DYING), MILLIS_PER_MIB);
             TopicPartition archive = recordedExchange.createTopic("archive", 1).getFirst();
             var archivist = recordedExchange.publisherAt(0);
             for (int i = 0; i < LARGE_BATCHES; i++) {

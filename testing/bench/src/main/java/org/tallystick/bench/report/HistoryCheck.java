@@ -78,8 +78,15 @@ public final class HistoryCheck {
                     STRIP_TAGS,
                     FORGE,
                     SMUGGLE -> FaultPeriod.Effect.MISBEHAVING;
-            case MUTE, CUT, STARVE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE, SLANDER, WITHHOLD_VOTES ->
-                FaultPeriod.Effect.MISBEHAVING;
+            case MUTE,
+                    CUT,
+                    STARVE,
+                    LOSE_PROPOSALS,
+                    SLOW_HISTORY,
+                    FEIGN_HEALTH,
+                    FEIGN_TROUBLE,
+                    SLANDER,
+                    WITHHOLD_VOTES -> FaultPeriod.Effect.MISBEHAVING;
         };
     }
 

@@ -24,6 +24,8 @@ public enum Fault {
     STARVE,
     /** Their proposals vanish, and all else arrives. Fires for each one lost. */
     LOSE_PROPOSALS,
+    /** Each MiB of history that they send to a peer takes so many milliseconds on the way. Fires for each answer. */
+    SLOW_HISTORY,
     /** Fires for each sync made slower. */
     SLOW_DISK,
     /** Their date is so many milliseconds ahead. Fires for each reading of it. */
@@ -74,14 +76,14 @@ public enum Fault {
     }
 
     public boolean takesMillis() {
-        return this == SLOW_DISK || this == CLOCK_AHEAD || this == DRAG;
+        return this == SLOW_DISK || this == SLOW_HISTORY || this == CLOCK_AHEAD || this == DRAG;
     }
 
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
-            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, CUT, STARVE, LOSE_PROPOSALS, SLOW_DISK, CLOCK_AHEAD ->
-                false;
+            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, CUT, STARVE, LOSE_PROPOSALS -> false;
+            case SLOW_HISTORY, SLOW_DISK, CLOCK_AHEAD -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
             case FEIGN_HEALTH, FEIGN_TROUBLE, SLANDER, WITHHOLD_VOTES -> true;
         };

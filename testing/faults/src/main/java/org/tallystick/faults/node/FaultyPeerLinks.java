@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
@@ -13,6 +15,7 @@ import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.machine.DelayLine;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.assembly.PeerSender;
 
 /** The way out to the peers: first the lies, then the delays, then the split in the network. */
@@ -26,6 +29,9 @@ final class FaultyPeerLinks implements PeerSender {
     /** By member, then by lane: a proposal that is held back must not hold back a heartbeat. */
     private final DelayLine[][] lines;
 
+    /** By member, when the history that has been sent to it will have crossed. */
+    private final AtomicLongArray historyCrossesAtNanos;
+
     FaultyPeerLinks(PeerSender network, SwitchedHost host, Liar liar, Distances distances) {
         this.network = network;
         this.switches = host.switches;
@@ -37,6 +43,7 @@ final class FaultyPeerLinks implements PeerSender {
                 .boxed()
                 .toList();
         lines = new DelayLine[host.seat().size()][Lane.values().length];
+        historyCrossesAtNanos = new AtomicLongArray(lines.length);
         ScheduledExecutorService timer = FaultInterceptors.timer("peer-delay");
         for (int peer : peers) {
             Arrays.setAll(lines[peer], _ -> new DelayLine(timer, 0));
@@ -105,6 +112,17 @@ final class FaultyPeerLinks implements PeerSender {
         action.run();
     }
 
+    private long crossingNanos(int peer, PeerMessage message) {
+        if (!(message instanceof HistoryReply reply) || !switches.isOn(Fault.SLOW_HISTORY)) {
+            return 0;
+        }
+        switches.fire(Fault.SLOW_HISTORY, 1);
+        long bytes = reply.sizeBytes();
+        long nanos = TimeUnit.MILLISECONDS.toNanos(switches.millis(Fault.SLOW_HISTORY)) * bytes / Limits.MIB;
+        long now = System.nanoTime();
+        return historyCrossesAtNanos.updateAndGet(peer, last -> Math.max(last, now) + nanos) - now;
+    }
+
     void carry(int peer, PeerMessage message) {
         if (message instanceof Proposal && switches.isOn(Fault.LOSE_PROPOSALS)) {
             switches.fire(Fault.LOSE_PROPOSALS, 1);
@@ -114,7 +132,8 @@ final class FaultyPeerLinks implements PeerSender {
         if (dragMillis > 0) {
             switches.fire(Fault.DRAG, 1);
         }
-        long delayNanos = distances.oneWayNanos(peer) + TimeUnit.MILLISECONDS.toNanos(dragMillis);
+        long delayNanos =
+                distances.oneWayNanos(peer) + crossingNanos(peer, message) + TimeUnit.MILLISECONDS.toNanos(dragMillis);
         lines[peer][message.lane().ordinal()].run(delayNanos, () -> {
             if (!switches.losesMessageTo(peer)) {
                 network.send(peer, message);

@@ -272,6 +272,11 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     @Override
+    public void redial(int member) {
+        // Its links have no connections, and lose messages of their own accord.
+    }
+
+    @Override
     public void setAbsent(long members) {
         absent = members;
     }
@@ -363,6 +368,17 @@ final class SimulatedNode implements Platform, PeerSender {
     @Override
     public long nowMicros() {
         return machine.clock().monotonicMicros();
+    }
+
+    /** Computing takes no time here. */
+    @Override
+    public long processorMicros() {
+        return 0;
+    }
+
+    @Override
+    public double cores() {
+        return 4;
     }
 
     @Override

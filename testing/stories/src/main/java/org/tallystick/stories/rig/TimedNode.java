@@ -238,15 +238,21 @@ final class TimedNode implements Platform, NodeObserver {
         publisherChecks = inspector.publisherChecks();
     }
 
-    /**
-     * The time at which the running task began, because the time within one would seem to go back for another thread. Only a read
-     * for a peer sees its own length, as it rests for as long again.
-     */
+    /** The time at which the running task began, because the time within one would seem to go back for another thread. */
     @Override
     public long nowMicros() {
-        boolean readsForPeer =
-                Objects.requireNonNull(workers.get(Job.PEER_READS)).stream().anyMatch(processor::isRunning);
-        return readsForPeer ? inboxes.nowMicros() : rig.world.nowMicros() - startMicros;
+        return rig.world.nowMicros() - startMicros;
+    }
+
+    /** Within a task, only what that has been charged passes. */
+    @Override
+    public long processorMicros() {
+        return inboxes.nowMicros();
+    }
+
+    @Override
+    public double cores() {
+        return rig.hardware.cores();
     }
 
     @Override
@@ -340,6 +346,11 @@ final class TimedNode implements Platform, NodeObserver {
     @Override
     public PeerSender peers() {
         return links;
+    }
+
+    @Override
+    public void redial(int member) {
+        links.hangUp(member);
     }
 
     @Override
