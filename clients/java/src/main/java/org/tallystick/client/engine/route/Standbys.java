@@ -163,6 +163,10 @@ public final class Standbys {
     /** A standby to hedge with, and if possible not the one that has failed to help. It connects if need be, and if it may. */
     public @Nullable Link next(@Nullable Link fruitless) {
         List<Link> all = links();
+        if (fruitless == null && route.isSilent()) {
+            // Members may freeze together, and one that is well has probably just said whom it misses.
+            all.sort(Comparator.comparingLong(Link::heardAtMicros).reversed());
+        }
         for (Link link : all.subList(all.indexOf(fruitless) + 1, all.size())) {
             if (isHopeful(link)) {
                 return link;

@@ -98,6 +98,19 @@ class HeldStandbysTest {
         assertThat(exchange.runUntil(() -> app.member != HOME)).isLessThan(50);
     }
 
+    /** It has so much in flight that it heeds no notice. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSilentHomesSlicesGoToTheStandbyThatWasLastHeard(int frozen) {
+        standbys().get(frozen).isFrozen = true;
+        exchange.home().isFrozen = true;
+        var sent = publisher.send(text("x".repeat(100_000)));
+        exchange.runFor(50);
+        freezeHome();
+
+        assertThat(exchange.runUntil(sent::isDone)).isLessThan(200);
+    }
+
     @Test
     void aStandbyWhoseNoticeWasFalseCannotTakeTheClientInAShortPause() {
         standbys().get(0).misses(HOME);
