@@ -35,7 +35,8 @@ Read these first.
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | **Superseded** by [the-joint-view-change](the-joint-view-change.md) |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Amended by [work-moves-first](work-moves-first.md) |
 | [the-joint-view-change-under-attack](the-joint-view-change-under-attack.md) | With changes of keys and recoveries in the model, starts from the head hold, and one gap in the older way is closed. | Holds |
-| [work-moves-first](work-moves-first.md) | Under load only a failed leader's waiting work moves at once, and the compiler leaves no branch out. | Holds |
+| [work-moves-first](work-moves-first.md) | Under load only a failed leader's waiting work moves at once, and the compiler leaves no branch out. | Amended by [fixed-shares-for-recovery](fixed-shares-for-recovery.md) |
+| [fixed-shares-for-recovery](fixed-shares-for-recovery.md) | Serving history and changing views get fixed shares, a returning node fetches only its gap, and silent links are dialled anew. | Holds |
 | [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Amended by [waves-in-step](waves-in-step.md) and [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) |
@@ -55,6 +56,8 @@ Read these first.
 | [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) and [rows-without-a-vote](rows-without-a-vote.md) |
 | [rows-without-a-vote](rows-without-a-vote.md) | A renewal takes over its predecessor's row, and each member assigns a fixed stock of further rows. | Holds |
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
+| [handing-over-a-period](handing-over-a-period.md) | Certified headers enclose a period, and a quorum's signed word closes its idle ends and counts its partitions. | Holds |
+| [proofs-that-outlast-their-keys](proofs-that-outlast-their-keys.md) | One hash in the governance log lets an archive be judged by the roster of that epoch. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
 | [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds |
@@ -88,8 +91,9 @@ Read these first.
 |---|---|---|
 | [surviving-overload](surviving-overload.md) | Six ways in which an overload fed itself. | Amended by [holding-overload-at-the-door](holding-overload-at-the-door.md) |
 | [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [credits](credits.md) |
-| [credits](credits.md) | One admission controller for each node, with one law. A flood and a storm still miss their targets. | Holds |
-| [a-replica-that-is-behind](a-replica-that-is-behind.md) | It does less for each batch. The archive pass is what put it behind. A storm and a restart still miss their targets. | Holds |
+| [credits](credits.md) | One admission controller for each node, with one law. A flood and a storm still miss their targets. | Amended by [turns-credits-and-first-messages](turns-credits-and-first-messages.md) |
+| [a-replica-that-is-behind](a-replica-that-is-behind.md) | It does less for each batch. The archive pass is what put it behind. A storm and a restart still miss their targets. | Amended by [turns-credits-and-first-messages](turns-credits-and-first-messages.md) |
+| [turns-credits-and-first-messages](turns-credits-and-first-messages.md) | Each peer has one share of the replica, admission starves nobody, and a client leaves a frozen home before its first message. | Holds |
 | [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Amended by [hedging](hedging.md) |
 | [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
 | [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |

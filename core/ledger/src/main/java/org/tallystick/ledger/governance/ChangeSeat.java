@@ -109,15 +109,13 @@ public record ChangeSeat(SeatChange change) implements Change {
         }
         if (after.maxFaulty() > before.maxFaulty()) {
             lastEpochWithProofsByAtMost(after.maxFaulty(), roster.seatHistory())
-                    .ifPresent(
-                            epoch -> add(
-                                    lines,
-                                    "receipts and exports from before epoch " + (epoch + 1)
-                                            + " that have no later anchor",
-                                    "valid",
-                                    "valid, but not conclusive unless more than " + after.maxFaulty()
-                                            + " of their signers' keys are in use."
-                                            + " `tally anchor` mends that after the change, for as long as their messages are retained"));
+                    .ifPresent(epoch -> add(
+                            lines,
+                            "receipts and exports from before epoch " + (epoch + 1) + " that have no later anchor",
+                            "valid",
+                            "valid, but not conclusive unless more than " + after.maxFaulty()
+                                    + " of their signers' keys are in use."
+                                    + " Run `tally anchor` on them before this is enacted"));
         }
         return lines;
     }

@@ -52,9 +52,14 @@ public enum LevelRule {
 
     /** Nodes hand out a chain of keys, which each revocation moves on, and no profile holds its member's secret. */
     CHAINED_KEYS(FormatLevel.FOURTH),
+    /** A node signs its word on how far a topic has come, if its connection is of this level. */
+    TOPIC_ENDS(FormatLevel.FOURTH),
 
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
+
+    /** A node that is catching up tells its peers where each gap ends. */
+    QUERIES_END_WITH_THE_GAP(FormatLevel.FOURTH),
 
     /** To Kafka's clients, a record's offset bears the mark of the last recovery before it. */
     KAFKA_OFFSETS_JUMP(FormatLevel.FOURTH),
