@@ -1,5 +1,10 @@
 package org.tallystick.node;
 
+import org.tallystick.storage.device.StorageException;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.storage.device.FileDisk;
+import java.io.IOException;
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -63,49 +68,29 @@ final class CandidateNode {
     private static final long REPORT_MICROS = 30_000_000;
     private static final int REMEMBERED_SIGNATURES = 1 << 16;
 
+    /** @param answer null if the member's connection has ended */
+    private record Heard(int member, CandidateAnswer.@Nullable Verified answer) {}
+
+    private final NodeConfig config;
     private final Seat seat;
+    private final BooleanSupplier isCalledOff;
     private final LatestRoster rosters;
     private final LocalIdentity self;
     private final Transport transport;
-    private final Store store;
-    private final Candidate candidate;
     private final List<Source> sources;
     private final ProofCache proofs = new ProofCache(REMEMBERED_SIGNATURES);
 
     /** Each member has one question open, which bounds it. */
-    private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Heard> inbox = new LinkedBlockingQueue<>();
 
-    private CandidateNode(NodeConfig config, int groups, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
+    private CandidateNode(NodeConfig config, BooleanSupplier isCalledOff, Transport transport) {
+        this.config = config;
+        this.isCalledOff = isCalledOff;
+        this.transport = transport;
         seat = config.seat();
-        boolean isFolderNew = !Files.exists(config.dataFolder());
-        StoreOptions options = StoreOptions.DEFAULT
-                .with(KeepPolicy.onDisk(config.diskMibPerSecond()))
-                .asOneOf(groups);
-        store = parts.add(
-                DataFolder.open(config.dataFolder(), seat, options, UnaryOperator.identity(), LOG::info), Store::close);
-        if (isFolderNew) {
-            config.closeDataFolderToOthers(LOG::warn);
-        }
         rosters = new LatestRoster(seat.roster(), later -> RosterStore.keepIfLater(later, config));
-        if (config.cold() != null) {
-            Worker upkeep =
-                    parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
-            ColdStore cold = parts.add(config.cold().open(), ColdStore::close);
-            var history =
-                    new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
-            new ColdWork(parts.add(history, ColdHistory::close), upkeep, upkeep)
-                    .startChores(
-                            rosters, config::scrub, () -> true, CandidateNode::nowMicros, System::currentTimeMillis);
-        }
         self = LocalIdentity.ofFutureNode(rosters, seat.groupId(), config.keys().signing());
-        transport = parts.add(new Transport("candidate", config.threads().peers()), Transport::close);
         sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
-        candidate = new Candidate(
-                seat,
-                rosters,
-                store.recovered(),
-                store,
-                (member, question) -> sources.get(member).ask(question));
     }
 
     /**
@@ -116,29 +101,96 @@ final class CandidateNode {
     static void run(
             NodeConfig config, int groups, BooleanSupplier isCalledOff, Thread.UncaughtExceptionHandler onFailure)
             throws InterruptedException {
+        LOG.info(
+                "This node has no seat in exchange {} yet. It fetches the history of group {} once a quorum has approved the"
+                        + " seat, and votes once that is enacted.",
+                config.seat().roster().name(),
+                config.seat().groupId());
         var parts = new OpenParts();
         try {
-            new CandidateNode(config, groups, parts, onFailure).fetch(isCalledOff);
+            if (!Files.exists(config.dataFolder())) {
+                FileDisk.open(config.dataFolder()).close();
+                config.closeDataFolderToOthers(LOG::warn);
+            }
+            Transport transport =
+                    parts.add(new Transport("candidate", config.threads().peers()), Transport::close);
+            var node = new CandidateNode(config, isCalledOff, transport);
+            node.hearAQuorum();
+            if (node.goesOn()) {
+                node.fetchInto(node.openStore(groups, parts, onFailure));
+            }
         } catch (Candidate.StrayedException e) {
-            throw new ConfigException(
-                    e.getMessage() + " It has cast no vote. Delete " + config.dataFolder() + ", and start it again.",
-                    e);
+            throw mustBeginAgain(config, String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw StorageException.cannotUse(config.dataFolder().toString(), e);
         } finally {
             parts.close();
         }
     }
 
-    private void fetch(BooleanSupplier isCalledOff) throws InterruptedException {
-        LOG.info(
-                "This node has no seat in exchange {} yet. It fetches the history of group {} once a quorum has approved the"
-                        + " seat, and votes once that is enacted.",
-                seat.roster().name(),
-                seat.groupId());
+    private static ConfigException mustBeginAgain(NodeConfig config, String reason) {
+        return new ConfigException(
+                reason + " This node has cast no vote. Delete " + config.dataFolder() + ", and start it again.");
+    }
+
+    private boolean goesOn() {
+        return !isCalledOff.getAsBoolean() && !seat.isOutgrownBy(rosters.get());
+    }
+
+    /** A data folder is stamped with its seat, and an old roster file would give it the number of one that is taken. */
+    private void hearAQuorum() throws InterruptedException {
+        var survey = new CandidateQuestion(false, List.of());
+        sources.forEach(source -> source.ask(survey));
+        var answered = new BitSet();
+        while (goesOn() && answered.cardinality() < seat.quorum()) {
+            Heard heard = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);
+            if (heard != null && heard.answer != null) {
+                answered.set(heard.member);
+            } else if (heard != null) {
+                Thread.sleep(STEP_MILLIS);
+                sources.get(heard.member).ask(survey);
+            }
+        }
+    }
+
+    private Store openStore(int groups, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) throws IOException {
+        if (Files.exists(config.dataFolder().resolve(FolderStamp.FILE)) && !RollbackMark.hasCounted(config.dataFolder())) {
+            try (var disk = FileDisk.open(config.dataFolder())) {
+                if (FolderStamp.read(disk).member() != seat.member()) {
+                    throw mustBeginAgain(config, "Another member has got the seat for which this node began to fetch.");
+                }
+            }
+        }
+        StoreOptions options = StoreOptions.DEFAULT
+                .with(KeepPolicy.onDisk(config.diskMibPerSecond()))
+                .asOneOf(groups);
+        Store store = parts.add(
+                DataFolder.open(config.dataFolder(), seat, options, UnaryOperator.identity(), LOG::info), Store::close);
+        if (config.cold() != null) {
+            Worker upkeep =
+                    parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
+            ColdStore cold = parts.add(config.cold().open(), ColdStore::close);
+            var history =
+                    new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
+            new ColdWork(parts.add(history, ColdHistory::close), upkeep, upkeep)
+                    .startChores(
+                            rosters, config::scrub, () -> true, CandidateNode::nowMicros, System::currentTimeMillis);
+        }
+        return store;
+    }
+
+    private void fetchInto(Store store) throws InterruptedException {
+        var candidate = new Candidate(
+                seat,
+                rosters,
+                store.recovered(),
+                store,
+                (member, question) -> sources.get(member).ask(question));
         long lookedAt = nowMicros();
         long reportedAt = lookedAt;
         boolean hasRoom = true;
         boolean wasCaughtUp = false;
-        while (!isCalledOff.getAsBoolean() && !seat.isOutgrownBy(rosters.get())) {
+        while (goesOn()) {
             long now = nowMicros();
             if (now - lookedAt >= NodeDurations.UPKEEP_MICROS) {
                 hasRoom = store.diskSpace((now - lookedAt) / 1000) == DiskSpace.ENOUGH;
@@ -157,9 +209,11 @@ final class CandidateNode {
                                 ? "has caught up. Its seat can be enacted."
                                 : hasRoom ? "has not caught up." : "waits for room on its disk.");
             }
-            Runnable input = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);
-            if (input != null) {
-                input.run();
+            Heard heard = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);
+            if (heard != null && heard.answer != null) {
+                candidate.onAnswer(heard.member, heard.answer, nowMicros());
+            } else if (heard != null) {
+                candidate.onFailure(heard.member, nowMicros());
             }
         }
     }
@@ -208,7 +262,7 @@ final class CandidateNode {
             try {
                 CandidateAnswer.Verified verified = ByteReader.decode(payload, CandidateAnswer::read)
                         .verify(new Verifier(rosters.get(), proofs), seat.groupId());
-                inbox.add(() -> candidate.onAnswer(member, verified, nowMicros()));
+                inbox.add(new Heard(member, verified));
             } catch (InvalidProofException e) {
                 if (!e.isOutdated()) {
                     warn(e.getMessage());
@@ -224,7 +278,7 @@ final class CandidateNode {
             if (cause.reason() != TransportException.Reason.CLOSED) {
                 warn(cause.getMessage());
             }
-            inbox.add(() -> candidate.onFailure(member, nowMicros()));
+            inbox.add(new Heard(member, null));
         }
 
         private void warn(@Nullable String problem) {
