@@ -117,6 +117,8 @@ class Seats(Feature):
         self.founding.write_text(rig.roster.read_text())
         rig.must("topic", "create", "papers", "--publishers", "*", "--readers", "*")
         rig.must("publish", "papers", "--receipts", "before", stdin=lines("before", 5))
+        for copy in ("early", "never"):
+            shutil.copytree(rig.dir / "before", rig.dir / copy)
 
     def step(self, cut: str) -> None:
         """The liars of the larger roster must be fewer than signed the last recovery. Otherwise the guide has it renewed."""
@@ -129,6 +131,8 @@ class Seats(Feature):
             recovery(rig, "beyond", self.company)
             rig.await_well(ALL)
             rig.lie(lies)
+        if m == 9:  # Ten members bear as many liars as signed the founders' receipts.
+            rig.must("anchor", *(rig.dir / "early").iterdir())
         admit(rig, m, cut)
 
     def finish(self) -> None:
@@ -138,9 +142,12 @@ class Seats(Feature):
         read = read_lines(rig, "papers", "--from-beginning", "--max", 10, *as_newcomer)
         rig.expect("G25", read == lines("before", 5) + lines("after", 5), read)
         rig.must("anchor", *(rig.dir / "before").iterdir())
-        for folder in ("before", "after"):
-            text = rig.must("verify", folder, "--roster", self.founding)
+        rig.must("verify", "after", "--roster", self.founding)
+        for folder in ("before", "early", "after"):
+            text = rig.must("verify", folder, "--roster", rig.roster)
             rig.expect("G25", "NOT CONCLUSIVE" not in text, text)
+        text = rig.tally("verify", "never", "--roster", rig.roster)[1]
+        rig.expect("G25", ("NOT CONCLUSIVE" in text) == (len(ALL) >= 10), text)
 
 
 def admits(rig: Rig, **options: Any) -> Verdict:
