@@ -51,6 +51,10 @@ None of these checks binds a liar, who can enact as soon as a quorum has approve
 
 ## How many faults are borne
 
-`status` prints the least of the votes to spare and the liars that the log is safe against. The first guess for the second was the smaller f until every node is done. A member that is down is never done, so an exchange of seven would have said "1" for ever after one machine died, and for the wrong reason. A node that has not finished can be shown a forged lock of the generation before, so it counts as one fault, and the number never falls below the earlier f.
+`status` prints the least of the votes to spare and the liars that the log is safe against. The first guess for the second was the smaller f until every node is done. A member that is down is never done, so an exchange of seven would have said "1" for ever after one machine died, and for the wrong reason. A node that has not finished can be shown a forged lock of the generation before, so it counts as one fault.
+
+The second guess never let the number fall below the f of the generation before. A model that had not written the code showed that to be false at nine members: a founder that has slept since there were four makes up that roster's quorum with two liars, and three keys are more than f. The floor is now the f of the oldest generation that such a node may be in.
+
+The same reader found that the proof of a period, which was written at the same time as this, counted a lying newcomer's word towards the quorum of an epoch before its seat. Certificates had that rule, and the new kind of file did not.
 
 The demo got no step for this. It promises seven processes, and an eighth member would add a start, five votes and a restart to a tour that is meant to be short.

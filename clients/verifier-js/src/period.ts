@@ -52,8 +52,10 @@ function readPeriod(reader: Reader) {
 function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnType<typeof readEnds>[]): boolean {
   const { epoch } = ends[0]!;
   must(epoch <= roster.epoch, "a node's word is from a later epoch than the roster");
+  const { seats, quorum } = roster.generationIn(epoch);
   const underLiveKeys = ends.filter((word, i) => {
     must(word.epoch === epoch && word.member > (ends[i - 1]?.member ?? -1), "the nodes' words are out of order");
+    must(word.member < seats, "a node had no seat in the epoch of its word");
     const message = signedBytes("ends", roster.exchange, subject, u16(group), word.signed);
     const tenure = roster
       .tenures(group, word.member)
@@ -61,7 +63,7 @@ function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnT
     must(tenure !== undefined, `the signature of ${roster.holder(word.member).name} is wrong`);
     return !tenure.isRetired;
   });
-  must(ends.length >= roster.generationIn(epoch).quorum, "too few nodes have given their word");
+  must(ends.length >= quorum, "too few nodes have given their word");
   return underLiveKeys.length > roster.present.faults;
 }
 

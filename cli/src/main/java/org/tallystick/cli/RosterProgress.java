@@ -89,19 +89,20 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
     }
 
     /**
-     * How many liars the group's log is safe against. The members of today may be enough to forge a lock of the generation before, and
-     * a node believes such a lock until it is done. So of a larger f, each such node takes one.
+     * How many liars the group's log is safe against. Today's may be enough to forge a lock of an earlier generation, or to make up its quorum
+     * with a node that is still in it. So each node that is not done takes one, down to the f of the oldest generation that it may be in.
      */
     int liarsBorneBy(int group) {
         Generation present = roster.generation();
         if (present.number() == 0) {
             return present.maxFaulty();
         }
-        int before = roster.seatHistory().generationIn(present.firstEpoch() - 1).maxFaulty();
-        return (int) Math.max(
-                before,
-                present.maxFaulty()
-                        - nodesOf(group).filter(node -> !isDone(node)).count());
+        List<MemberStatus> unfinished = nodesOf(group).filter(node -> !isDone(node)).toList();
+        long oldestEpoch = unfinished.stream()
+                .mapToLong(node -> Math.max(0, counter(node, "roster.epoch")))
+                .reduce(present.firstEpoch() - 1L, Math::min);
+        int least = roster.seatHistory().generationIn((int) oldestEpoch).maxFaulty();
+        return Math.max(least, present.maxFaulty() - unfinished.size());
     }
 
     static long counter(MemberStatus node, String name) {

@@ -83,6 +83,9 @@ class GrowthChecksTest {
         assertThat(borne(7, 0, 1)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
         assertThat(borne(7, 1, 0)).isEqualTo(" It bears 1 further fault.");
         assertThat(borne(7, 0, 0)).isEqualTo(" It bears 2 further faults.");
+        assertThat(borne(9, 0, 9)).isEqualTo(" It bears 2 further faults.");
+        // A silent founder may still be one of four, and would make up their quorum with two liars.
+        assertThat(borne(9, 1, 0)).startsWith(" It bears 1 further fault");
     }
 
     private String borne(int members, int silent, int unfinished) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.offline;
 
+import java.util.function.Function;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,19 @@ final class PeriodVectors extends ProofVector.Maker {
                 period(grown, 0, LATER, List.of(ofRoot, ofHost), EMPTY, EMPTY, EMPTY),
                 "'conclusive':true");
         invalid("without-group-zero", period(grown, 0, LATER, List.of(ofHost), EMPTY, EMPTY, EMPTY), "every group");
+        addSeats();
         return vectors;
+    }
+
+    private void addSeats() throws InvalidProofException {
+        Roster founders = grownTo(4).roster;
+        ProofFactory five = grownTo(5);
+        var idle = new TopicEnds.Draft(TOPIC_ID, 3, LATER, List.of(0L, 0L, 0L));
+        Function<Word, byte[]> file = said -> period(five, 0, LATER, List.of(said), EMPTY, EMPTY, EMPTY);
+        valid("four-words-of-five", file.apply(word(five, idle, 1, 2, 3, 4)), founders, "'conclusive':true");
+        invalid("three-words-of-five", file.apply(word(five, idle, 0, 1, 2)), founders, "too few nodes");
+        valid("three-words-of-four", file.apply(word(five, founders, idle, 0, 1, 2)), founders, "'conclusive':true");
+        invalid("word-before-its-seat", file.apply(word(five, founders, idle, 0, 1, 4)), founders, "had no seat");
     }
 
     private CertifiedHeader header(Batch batch) {
@@ -113,9 +126,13 @@ final class PeriodVectors extends ProofVector.Maker {
     }
 
     private static Word word(ProofFactory exchange, TopicEnds.Draft draft, int... members) {
-        Roster roster = exchange.roster;
+        return word(exchange, exchange.roster, draft, members);
+    }
+
+    /** @param roster the one that the nodes say that they know */
+    private static Word word(ProofFactory exchange, Roster roster, TopicEnds.Draft draft, int... members) {
         int group = exchange.group;
-        List<SigningKey> keys = IntStream.range(0, roster.members().size())
+        List<SigningKey> keys = IntStream.range(0, exchange.roster.members().size())
                 .mapToObj(exchange::keyOf)
                 .toList();
         return subject -> new PeriodProof.GroupWord(
