@@ -157,7 +157,8 @@ Read these first.
 | [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | Amended by [offsets-that-jump](offsets-that-jump.md) |
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
 | [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |
-| [cheaper-sealing](cheaper-sealing.md) | What encryption costs a client. A native cipher gained nothing. | Holds |
+| [cheaper-sealing](cheaper-sealing.md) | What encryption costs a client. A native cipher gained nothing. | Amended by [a-second-replay](a-second-replay.md) |
+| [a-second-replay](a-second-replay.md) | A publisher that seals keeps its catalog. Replaying the governance log again had caused the long tail of encrypted topics. | Holds |
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |
@@ -231,6 +232,7 @@ Read these first.
 | [runs-on-separate-machines](runs-on-separate-machines.md) | The runs with a machine for each node, before waves. | Holds |
 | [on-separate-machines](on-separate-machines.md) | Where the time goes at the full peak. | Holds |
 | [where-the-time-goes](where-the-time-goes.md) | The whole peak, stage by stage and machine by machine, beside its limit. On busy hosts the seconds come from admission and from late nodes. | Holds |
+| [following-the-bottleneck](following-the-bottleneck.md) | What six cores carry under thin clients, the flat profile that stands in the way, and the settings that were tried. | Holds |
 | [waves-on-separate-machines](waves-on-separate-machines.md) | One group, 22 groups and the whole peak, with waves and a machine for each node. | Holds |
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |
