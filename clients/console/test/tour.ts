@@ -175,7 +175,7 @@ async function theSavedVerifierWorksOffline(page: Page) {
   let vectors = JSON.parse(vector("vectors.json").toString()) as {
     file: string;
     roster: string;
-    verdict: { valid: boolean; kind: string; conclusive: boolean };
+    verdict: { valid: boolean; kind: string; conclusive: boolean; reason?: string };
   }[];
   while (vectors.length > 0) {
     const { roster } = vectors[0]!;
@@ -183,7 +183,8 @@ async function theSavedVerifierWorksOffline(page: Page) {
     vectors = vectors.filter((it) => !some.includes(it));
     await saved.getByLabel("Choose a roster").setInputFiles(join(ROOT, "docs/vectors", roster));
     await drop(saved, Object.fromEntries(some.map(({ file }) => [file, vector(file)])));
-    const expected = some.map(({ file, verdict: { valid, kind, conclusive } }) => {
+    const expected = some.map(({ file, verdict: { valid, kind, conclusive, reason } }) => {
+      if (reason?.includes("roster of epoch")) return `Cannot be checked with this roster ${file}`;
       if (kind === "unsigned-receipt") return `Logged, but not signed ${file}`;
       return `${valid ? `✓ Valid ${kind}${conclusive ? "" : ", but not conclusive"}` : "✗ Not valid"} ${file}`;
     });
