@@ -28,6 +28,7 @@ A liar that states too high a height is simply left out. The price is a new ques
 
 At first the words covered only the heights and the date. `DamagedFilesTest` then spliced two true periods into a third, valid one. Its claim still held, since any earlier header bounds the start, but
 its count of messages was too high, and a flipped bit in a time could give another true period. So the words now also sign the times and the offsets, and are asked for last.
+The Java code for that hash was wrong at first: it hashed a header in the middle of hashing the leaf, on the same thread's engine. It agreed with itself, so every Java test passed. The second verifier rejected three vectors, and so found it.
 
 What it cannot give is a batch that is dated inside the period and certified after the words, as a change of leader can cause. The format says so. A follower does not lose such a batch,
 because each of its periods starts at the offsets where the last one ended, and not at a time.

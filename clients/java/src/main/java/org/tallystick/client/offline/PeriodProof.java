@@ -143,10 +143,10 @@ public record PeriodProof(
 
     /** What the nodes sign with their words. Without it, a damaged file could pass for another true period, with other times or looser offsets. */
     public static Digest subjectOf(long sinceMillis, long untilMillis, List<Bounds> bounds) {
-        return MerkleTree.leafHash(out -> {
-            out.i64(sinceMillis).i64(untilMillis);
-            bounds.forEach(of -> out.i64(of.firstOffset()).i64(of.nextOffset(untilMillis)));
-        });
+        // Written out first, because finding an offset hashes a header, which a leaf must not do while it is hashed.
+        var subject = new ByteWriter().i64(sinceMillis).i64(untilMillis);
+        bounds.forEach(of -> subject.i64(of.firstOffset()).i64(of.nextOffset(untilMillis)));
+        return MerkleTree.leafHash(out -> out.raw(subject.toArray()));
     }
 
     public long messageCount() {
