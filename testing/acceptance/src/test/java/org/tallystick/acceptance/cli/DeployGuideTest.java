@@ -216,7 +216,11 @@ class DeployGuideTest {
                         .succeeded()
                         .out())
                 .contains("It has 2 groups.", "Each group has a disk of 1024 GiB");
-        assertThat(run("bank", "node", "tally doctor").out()).contains("Group 1: \"peerListen\"");
+        String withoutOneKey = """
+                mkdir half && cp -p keys/group-0.key half && sed 's/: "keys"/: "half"/' node.json > half.json
+                tally doctor half.json""";
+        assertThat(run("bank", "node", withoutOneKey).out())
+                .contains("Group 0: The key file is private", "Group 1: ", "group-1.key does not exist");
         String app = "export TALLY_PROFILE=trade-finance.profile; ";
         run(VOLUNTEER, "app", app + "tally topic create load --partitions 8 --spread 2")
                 .succeeded();
