@@ -3,7 +3,7 @@
 **Problem.** One replica's thread gives way at about 110,000 messages a second, while half of six cores are idle. A prototype that ran two groups in one process carried 200,000 on the same cores.
 It could not ship: one group's restart closed the other's sockets, each group believed that the whole heap and disk were its own, and every group cost its operator another file, service, port and set of commands.
 
-**Outcome.** A node hosts a list of groups, which start and stop without each other. A founding offers one for every four cores. **A quiet node is no cheaper than it was**, and a second group makes it a third dearer.
+**Outcome.** A node hosts a list of groups, which start and stop without each other. A founding can offer one for every four cores, but the guide does not yet make that the default. **A quiet node is no cheaper than it was**, and a second group makes it a third dearer.
 
 ## How groups share threads
 
@@ -42,7 +42,7 @@ Budgets are divided by the number of groups at the start, and a node never hosts
 |---|---|---|
 | The configuration | One file, in which `keys` and `data` are folders with a part for each group | A section for each group is unreadable at 143. Siblings such as `data-g1` would land outside a volume that is mounted at `data`, and be lost with the container. |
 | Keys | One file for each group | Deriving all from one seed keeps today's file, but the machine that gives a group away could still sign for it. |
-| The default | The guide passes `--groups auto` | A plain `tally keys node` that offered several would take ports that scripts have given to others. |
+| Asking for them | `tally keys node --groups auto` | A plain `tally keys node` that offered several would take ports that scripts have given to others. |
 | Stopping one group | The node follows the list in its file | A signal needs an unsupported API and cannot name a group. The HTTP port has no login, so it must change nothing. |
 | A group that cannot start | The others go on, `/ready` fails, and an alert fires | To exit would stop its neighbours for one bad folder. |
 | A failed write, or a bug | The process halts | Threads cannot be killed, and the group's state can no longer be trusted. |
@@ -100,3 +100,11 @@ Each member's one process hosted both groups.
 |---|---|---|
 | `power-cuts.yaml` at 0.02 of its rate and clients | Crowded | No violation, and none of 5,842 messages unanswered or undelivered |
 | The promise check's `liars rate=200 rounds=6 seed=64549` | 16 cores at a load of 70 to 180. A node got 0.2 core, where the check asks for 8 idle ones in all. | **Failed** with `P8_STALL`: waits of up to 61.7 s against a limit of 60. Nothing was lost or wrong. |
+| The same options and seed | 8 cores of its own | Held. The longest wait was 19.5 s. The seed did not draw the same faults, and the first run had no control with one group, so starvation is the likely cause and not a proven one. |
+| `crashes gap=3` | 8 cores of its own | No verdict. A limit on the run's time ended it 2 s into its last reading. |
+| `crashes`, `disks`, `network` and `hiccups`, with seed 66560 | A calm machine of 32 cores, 8 for each | All held, with 745,000 acknowledged messages. The longest wait was 15.4 s. |
+| `tools/fault-run liars` and `power`, at 0.4 of their rates | 16 cores of a busy host | No violation, and nothing unanswered or undelivered. After the power cut the slowest message took 16 s. |
+| `tools/fault-run pause`, with 17,200 clients | That calm machine, pinned to 3 cores a node | No violation, failure or undelivered message. **But the p99 was 897 ms before the first fault**, and the slowest message took 3.2 s. |
+
+The last run is why the guide still founds with one group. Three cores call for one group and not for two, and both nodes and clients waited long for cores, so it may only show that.
+But it had no control, and it may also show what 17,200 clients pay for a second group. The next step is that workload with one group and with two, in turn, on nodes of six cores or more.
