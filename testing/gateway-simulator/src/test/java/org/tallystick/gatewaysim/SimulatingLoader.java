@@ -27,11 +27,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Loads the gateway, and the client's thread-safe outer package, with their calls to the JDK's clocks, timers and chance turned to
+ * Loads the gateway, and the client's thread-safe outer package and its positions, with their calls to the JDK's clocks, timers and chance turned to
  * {@link SimulatedCalls}. So the simulator runs the code that ships, which needs no clock to be passed around.
  */
 final class SimulatingLoader extends ClassLoader {
-    private static final Pattern OWN_CLASSES = Pattern.compile("org[.]tallystick[.](gateway.*|client[.][^.]*)");
+    private static final Pattern OWN_CLASSES =
+            Pattern.compile("org[.]tallystick[.](gateway.*|client[.](positions[.])?[^.]*)");
     private static final ClassDesc STAND_INS = ClassDesc.of(SimulatedCalls.class.getName());
 
     private static final Set<ClassDesc> OWNERS = Stream.of(

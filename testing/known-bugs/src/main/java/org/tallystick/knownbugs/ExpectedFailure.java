@@ -34,7 +34,7 @@ final class ExpectedFailure implements InvocationInterceptor {
             throw new TestAbortedException("Failed as expected of known bug " + bug.value(), failure);
         }
         throw new AssertionError(
-                "This test passed, but is marked as showing %s. If that bug is fixed, remove the mark and its known issue in the README."
+                "This test passed, but is marked as showing %s. If that bug is fixed, remove the mark and its known issue."
                         .formatted(bug.value()));
     }
 }
