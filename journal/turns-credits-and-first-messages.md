@@ -5,7 +5,7 @@ This page has the half of that which lies in the replica's turns, in admission a
 
 ## Results
 
-These are `tools/fault-run` on a calm machine of 32 cores, pinned and in memory, old and new in turn. The new build had the probes. No run had a violation or a failed publish, and no log was read back.
+These are `tools/fault-run` on a calm machine of 32 cores, pinned and in memory, old and new in turn. The new build had the probes. No run had a violation, only `overload` had failed publishes, and no log was read back.
 Times are the slowest delivery in ms. The generator waited for cores in every run of `pause`.
 
 | The turns, the first three cures of admission, and the client's earlier changes | Old | New |
@@ -18,6 +18,33 @@ Times are the slowest delivery in ms. The generator waited for cores in every ru
 | The others' p99 in `spam`, against a calm of 35 | 227 | 109 |
 
 Neither build lost an honest leader in `spam`.
+
+The next table has one pair each, with everything on this page and the [fixed shares for recovery](fixed-shares-for-recovery.md). So it does not say which of them gained what.
+
+| Case | Old | New | Target | |
+|---|---|---|---|---|
+| `pause`, one frozen; its return | 1,548; 1,229 | 369; 279 | 300 | missed; met |
+| Two frozen; their return | 2,310; 1,278 | 408; 332 | 300 | missed |
+| The others' p99: calm; in the two freezes; after them | 360; 283 and 181; 356 and 365 | 52; 63 and 117; 236 and 214 | 1.5 times | missed |
+| `outage` of 20 s: until every publisher is served | 1,458 | 1,857 | 3,000 | met by both |
+| Until its backlog is gone | about 6 s | about 8 s | | |
+| `overload`, 150,000 a second for 30 s: the mean carried, and the least in a second after the first | 106,000 and 60,000 | 131,000 and 101,000 | 90% of capacity | missed |
+| Publishes that were not accepted within 15 s | 210,772 | 55,706 | | |
+| Changes of leader | 1,505 | 1,032 | 0 | missed |
+| `wan` on 16 shared cores at 10,000 a second, without the fixed shares: one frozen; two; their return | 831; 1,139; 918 | 791; 881; 532 | 600 | missed |
+
+The hosts differed. The old `pause` waited 30 s for its host's cores against 4 s, and the new `outage` 143 s against 12 s, so the slower drain there is neither shown nor ruled out.
+`overload` offers about 1.1 times what the new build can carry, and not twice that. The generator was short of cores in both runs, and publishes failed in both, as the timeout demands.
+
+Each second's p99 in the new `pause`, from 24 s on, with freezes from 26 to 30 and from 38 to 42: 46 54 174 44 49 49 179 112 38 44 34 53 50 58 281 63 75 40 253 175 84 65 30.
+
+**The misses.**
+
+- *`pause`.* A client is told after about 55 ms, and waits until its home has been silent for 100 ms. The standby's pong then took up to 55 ms, since thousands ask at once. The last publisher had moved after 300 ms, and the last subscriber after 390.
+  A subscriber must then subscribe anew. Untried: to skip the standby's ping while the client's timers are on time, and to shorten the 100 ms, which is the gap between the pongs of a node that has stopped reading.
+- *`wan`.* The slowest slice spent 635 to 660 ms in consensus, where a view change takes several round trips. The client adds its own two legs.
+- *`spam`.* The slowest message was at a liar's node, which its peers had begun to ignore. Its hedge went out after 295 ms, and it moved after 543, when that node stepped down.
+- *`overload`.* The rate sank from 150,000 to about 115,000 within the 30 s, and was 95,000 while the backlog drained. About 3,000 clients moved in each build. The cause of the fall was not found.
 
 ## The replica's turns
 
