@@ -28,7 +28,7 @@ The next table has one pair each, with everything on this page and the [fixed sh
 | The others' p99: calm; in the two freezes; after them | 360; 283 and 181; 356 and 365 | 52; 63 and 117; 236 and 214 | 1.5 times | missed |
 | `outage` of 20 s: until every publisher is served | 1,458 | 1,857 | 3,000 | met by both |
 | Until its backlog is gone | about 6 s | about 8 s | | |
-| `overload`, 150,000 a second for 30 s: the mean carried, and the least in a second after the first | 106,000 and 60,000 | 131,000 and 101,000 | 90% of capacity | missed |
+| `overload`, 150,000 a second for 30 s: the mean carried, and the least in a second after the first | 106,000 and 60,000 | 127,000 and 75,000 | 90% of capacity | missed |
 | Publishes that were not accepted within 15 s | 210,772 | 55,706 | | |
 | Changes of leader | 1,505 | 1,032 | 0 | missed |
 | `wan` on 16 shared cores at 10,000 a second, without the fixed shares: one frozen; two; their return | 831; 1,139; 918 | 791; 881; 532 | 600 | missed |
@@ -44,7 +44,7 @@ Each second's p99 in the new `pause`, from 24 s on, with freezes from 26 to 30 a
   A subscriber must then subscribe anew. Untried: to skip the standby's ping while the client's timers are on time, and to shorten the 100 ms, which is the gap between the pongs of a node that has stopped reading.
 - *`wan`.* The slowest slice spent 635 to 660 ms in consensus, where a view change takes several round trips. The client adds its own two legs.
 - *`spam`.* The slowest message was at a liar's node, which its peers had begun to ignore. Its hedge went out after 295 ms, and it moved after 543, when that node stepped down.
-- *`overload`.* The rate sank from 150,000 to about 115,000 within the 30 s, and was 95,000 while the backlog drained. About 3,000 clients moved in each build. The cause of the fall was not found.
+- *`overload`.* The rate sank from 150,000 to about 120,000 after 15 s and to under 100,000 in the last seconds, and was 95,000 while the backlog drained. About 3,000 clients moved in each build. The cause of the fall was not found.
 
 ## The replica's turns
 
