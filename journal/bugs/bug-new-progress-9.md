@@ -1,6 +1,8 @@
 # NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5
 
-This is open again. [Four controls for bare quorums](../slow-lines-and-bare-quorums.md) made every seed meet the target, but lost on real processes and were removed. It is a matter of speed, and breaks none of P1 to P10.
+This is closed, since all thirteen seeds meet the target after [the new turns](../turns-credits-and-first-messages.md) and [the fixed shares](../fixed-shares-for-recovery.md). Which change did it was not found out, and the cause below is still there, so it may return.
+
+Before that, [four controls for bare quorums](../slow-lines-and-bare-quorums.md) made every seed meet the target, but lost on real processes and were removed. It is a matter of speed, and breaks none of P1 to P10.
 
 **How it shows.** The story `spam` has passed or failed by chance since it was written. Its p99 was 99, 86 and 91 ms with seeds 1 to 3, against limits of 94, 97 and 90.
 
@@ -15,4 +17,4 @@ With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so t
 
 **Later.** Other fixes changed the messages, and seeds 1 to 4 then gave 90, 87, 101 and 87 ms, against limits of 95, 101, 92 and 98. Nothing was done about the cause, so that is chance too.
 
-**Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `spamWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.
+**Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `spamWithEverySeed` plays seeds 2 to 13 until one misses the p99, and must find none.

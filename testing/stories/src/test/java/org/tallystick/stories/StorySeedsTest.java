@@ -9,14 +9,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.tallystick.knownbugs.KnownBug;
 
 /** The stories whose p99 differs much from seed to seed, with twelve more seeds. */
 @Tag("slow")
 @Execution(ExecutionMode.CONCURRENT)
 class StorySeedsTest {
     @Test
-    @KnownBug("NEW-PROGRESS-9")
     void spamWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
     }
