@@ -97,7 +97,8 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         if (present.number() == 0) {
             return present.maxFaulty();
         }
-        List<MemberStatus> unfinished = nodesOf(group).filter(node -> !isDone(node)).toList();
+        List<MemberStatus> unfinished =
+                nodesOf(group).filter(node -> !isDone(node)).toList();
         long oldestEpoch = unfinished.stream()
                 .mapToLong(node -> Math.max(0, counter(node, "roster.epoch")))
                 .reduce(present.firstEpoch() - 1L, Math::min);

@@ -1,7 +1,7 @@
 package org.tallystick.client.offline;
 
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;

@@ -55,7 +55,8 @@ public record TopicEnds(
         InvalidProofException.check(epoch <= roster.epoch(), "a node's word is from a later epoch than the roster");
         // Otherwise a lying newcomer would count towards the smaller quorum of nodes that have not heard of it.
         InvalidProofException.check(
-                roster.seatHistory().generationIn(epoch).hasSeat(member), "a node had no seat in the epoch of its word");
+                roster.seatHistory().generationIn(epoch).hasSeat(member),
+                "a node had no seat in the epoch of its word");
         KeyPeriod key = verifier.verifyWord(
                 group, member, draft().message(roster.exchange(), group, member, epoch, subject), signature, epoch);
         InvalidProofException.check(key.through() >= epoch, "a key that signed a node's word was retired before");
