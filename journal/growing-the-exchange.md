@@ -80,7 +80,10 @@ SEEDS
 | Reading the recovery's tools | A reporter could not enact a plan once the others had added a seat, as that took the new quorum of signatures. | The quorum of the generation before is enough. |
 | The same | A node with the old roster could enact a plan of the new generation, and would enter that recovery's views in the old one. | It is refused. |
 | The same | A liar can supply the certificate of an enactment that no roster has. The catalog applied it, and the replica never learned of the epoch. That held for changes of keys too. | A starting node looks at its governance log's last batch. |
-| Seeds with 6 members, and with encrypted topics | Two faults of the simulator, which took every size for 3f + 1. It let a recovery keep f + 1 disks, which a quorum of 4 among 6 can miss. And it listed the founders' f + 1 readers, who could all be liars later. | It keeps n − q + 1 disks, and lists the present f + 1. Operators must do the same. |
+| Seeds with 6 members, and with encrypted topics | Two faults of the simulator, which took every size for 3f + 1. It let a recovery keep f + 1 disks, which a quorum of 4 among 6 can miss. And it listed the founders' f + 1 readers, who could all be liars later. | It keeps n − q + 1 disks, and lists as many readers. Operators must do the same. |
+| One seed in about 2,000, with two groups and a recovery | **A partition halted for good.** Its topic was created before the fifth seat and placed after it. Its group's nodes said that they had every rekey checkpoint, since they did not know it yet, and the sixth seat shut its gate. | The gate goes by the placement, before which nobody can have voted. |
+| A seed in which a seat came after the storm | A fault of the simulator: the newcomer lied, and left a wiped node too few honest voters, where P8 owes nothing. | A newcomer in the calm is honest. |
+| A model that had not written the code | A candidate with an old roster file stamped its folder with a seat that was taken, and could not start again. | It hears a quorum before it opens its store. |
 
 The first planted bug for the end of a replica got through, since the exception and the check before each turn cover for each other. It now removes both.
 

@@ -1,14 +1,11 @@
 package org.tallystick.node;
 
-import org.tallystick.storage.device.StorageException;
-import org.tallystick.storage.journal.FolderStamp;
-import org.tallystick.storage.device.FileDisk;
 import java.io.IOException;
-import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -46,6 +43,9 @@ import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.archive.KeepPolicy;
+import org.tallystick.storage.device.FileDisk;
+import org.tallystick.storage.device.StorageException;
+import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -154,7 +154,8 @@ final class CandidateNode {
     }
 
     private Store openStore(int groups, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) throws IOException {
-        if (Files.exists(config.dataFolder().resolve(FolderStamp.FILE)) && !RollbackMark.hasCounted(config.dataFolder())) {
+        if (Files.exists(config.dataFolder().resolve(FolderStamp.FILE))
+                && !RollbackMark.hasCounted(config.dataFolder())) {
             try (var disk = FileDisk.open(config.dataFolder())) {
                 if (FolderStamp.read(disk).member() != seat.member()) {
                     throw mustBeginAgain(config, "Another member has got the seat for which this node began to fetch.");

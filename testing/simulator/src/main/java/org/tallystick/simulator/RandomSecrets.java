@@ -179,17 +179,21 @@ final class RandomSecrets {
     /** An app needs one reader's node for each new key. So progress is owed only once the list has more members than can fail. */
     void listEnoughReaders() {
         needsEnoughReaders = true;
-        if (readersListed <= exchange.context().maxFaulty()) {
+        if (readersListed <= mostAway()) {
             restateReaders();
         }
+    }
+
+    /** How many a bare quorum leaves out. That is f among 3f + 1, and may be one more among other numbers. */
+    private int mostAway() {
+        return Math.min(exchange.context().size() - exchange.context().quorum(), founders.size() - 1);
     }
 
     /** In the storm they may all be down, or lie. */
     private AppSet drawReaders() {
         var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
         readers.addAll(dice.someOf(founders.members(), dice.oneOf(List.of(0.0, 0.5))));
-        int maxFaulty = exchange.context().maxFaulty();
-        while (needsEnoughReaders && readers.size() <= maxFaulty) {
+        while (needsEnoughReaders && readers.size() <= mostAway()) {
             readers.add(dice.nextInt(founders.size()));
         }
         readersListed = readers.size();

@@ -70,6 +70,7 @@ public final class Simulation {
     private final Set<Variant> variants;
     private final List<Lie> lies = new ArrayList<>();
     private double eagerness;
+    private boolean isCalm;
 
     /** A liar's node may stay halted after a recovery. So with too few honest voters no leader can lead, and each is accused. */
     private final List<StandingAudit> awaitingVoters = new ArrayList<>();
@@ -198,6 +199,7 @@ public final class Simulation {
             world.record(Milestone.PROGRESS_NOT_OWED, "storm");
             return;
         }
+        isCalm = true;
         if (recovers()) {
             exchange.runUntil(() -> honestMachines().noneMatch(this::needsRebuilding));
         }
@@ -347,7 +349,8 @@ public final class Simulation {
                 cold.get(group.context().founders().group()).equip(group.member(member));
             }
         }
-        if (hasRoomForALiar() && dice.chance(0.3)) {
+        // In the calm it could leave too few honest voters for a node that has yet to rejoin, and P8 would owe nothing.
+        if (!isCalm && hasRoomForALiar() && dice.chance(0.3)) {
             recruit(member);
         }
         world.after(0, () -> traffic.welcome(member));

@@ -25,6 +25,7 @@ import org.tallystick.simulator.app.GovernanceApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.lie.SimulatedLiar;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
@@ -203,6 +204,29 @@ class AddedSeatTest {
         recoveries.recoverFrom(recoveries.backUp());
         exchange.runUntil(release::isAcknowledged);
         assertThat(readAt(5)).startsWith(texts.toArray(String[]::new)).endsWith("release 4711");
+    }
+
+    @Test
+    void aTopicThatIsPlacedAGenerationAfterItsCreationIsNotBehindTheGate() {
+        SimulatedLiar leader = exchange.conspiracy().recruit(exchange.member(0), List.of(Lie.CHECKPOINT_WITHHELD), 1);
+        Runnable heal = exchange.network()
+                .block((_, _, message) -> message instanceof Proposal proposal
+                        && proposal.entries().stream()
+                                .anyMatch(entry -> entry.batch().partition() > RELEASES));
+        int height = exchange.context().messageRecord().log(0).size();
+        var created = new ArrayList<Topic>();
+        exchange.createTopic("late", 1, 1, created::add);
+        exchange.runUntil(() -> exchange.context().messageRecord().log(0).size() > height);
+        addASeat();
+        assertThat(exchange.context().checker().placedTopic("late")).isEmpty();
+        leader.turnsTo();
+        exchange.runUntil(
+                () -> !created.isEmpty() && generationsCertifying(RELEASES).contains(1));
+
+        addASeat();
+        heal.run();
+
+        exchange.runUntil(desk.publish(created.getFirst(), 0, "release 4711", 10)::isAcknowledged);
     }
 
     @Test

@@ -95,10 +95,10 @@ public final class Epochs {
                 >= seat.generation().number();
     }
 
-    /** No earlier generation has voted in the partition since that recovery. */
+    /** No earlier generation has voted in the partition since that recovery. A topic may be placed a generation after its creation. */
     int firstGenerationOf(Partition partition, RecoveryBases recovery) {
         return Math.max(
-                roster.seatHistory().generationIn(at(partition.createdAt)).number(),
+                roster.seatHistory().generationIn(at(partition.placedAt)).number(),
                 roster.generationOfKeys(seat.groupId(), recovery.keyEpoch()).number());
     }
 

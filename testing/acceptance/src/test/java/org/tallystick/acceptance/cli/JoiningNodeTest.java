@@ -25,7 +25,8 @@ class JoiningNodeTest {
             Files.writeString(folder.resolve("haulier/node.json"), """
                     {"roster": "../founding.json", "exchange": "%s", "member": "haulier", "joining": true,
                      "keys": "node.key", "data": "data", "markFolder": ".", "httpListen": "off", "heap": "any"}
-                    """.formatted(exchange.files.roster().exchange()));
+                    """.formatted(
+                            exchange.files.roster().exchange()));
 
             try (TallyProcess node = exchange.startNode("haulier/node.json")) {
                 node.awaitOutput("no approved proposal gives this key a seat");
@@ -36,7 +37,10 @@ class JoiningNodeTest {
 
                 // Four of six are a quorum, and the railway has never started.
                 exchange.nodes.node(3).kill();
-                exchange.start("publish papers --timeout 120").type("after\n").finish().succeeded();
+                exchange.start("publish papers --timeout 120")
+                        .type("after\n")
+                        .finish()
+                        .succeeded();
                 assertThat(node.hasSaid("older than its last vote")).isFalse();
             }
         }
@@ -46,7 +50,8 @@ class JoiningNodeTest {
         Files.createDirectory(exchange.folder.resolve(name));
         exchange.makeNodeKeys(name + "/node");
         exchange.tally("keys authority --out %s/authority.key".formatted(name)).succeeded();
-        exchange.tally("roster member %1$s %1$s/node.pub --authority %1$s/authority.key --out %1$s.member".formatted(name))
+        exchange.tally("roster member %1$s %1$s/node.pub --authority %1$s/authority.key --out %1$s.member"
+                        .formatted(name))
                 .succeeded();
     }
 
