@@ -113,6 +113,7 @@ public final class Reattestation {
         QuorumProof vote = proofOf(shown.leaf(), shown.votes());
         try {
             if (vote.votes().size() == 1
+                    && votersOn(vote.leaf()).hasSeat(vote.votes().getFirst().signer())
                     && verifier.verifyVote(seat.groupId(), vote, 0).isCurrent()) {
                 SignedVote signed = vote.votes().getFirst();
                 votes.computeIfAbsent(vote.leaf(), _ -> new TreeMap<>()).put(signed.signer(), signed);
