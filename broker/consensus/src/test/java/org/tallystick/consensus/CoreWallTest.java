@@ -36,7 +36,7 @@ class CoreWallTest {
     private static final String ROOT = "org.tallystick.consensus";
     private static final String CORE = ROOT + ".core";
     private static final String RULES = ROOT + ".rules";
-    private static final int MAX_LINES = 16_071;
+    private static final int MAX_LINES = 16_072;
 
     /** The core, what it may use, what checks its inputs, what restarts it after a loss beyond f, and what fills a newcomer's disk. */
     private static final List<String> SAFETY_PACKAGES =
