@@ -58,7 +58,7 @@ Real processes on 16 cores, with 5,986 partitions and 256 MiB of history. One pu
 | The prototype, with two groups on a crowded machine | 9.0 s | 8.4 s | 9.6 s |
 | The first version | 2.6 s | | |
 | Without waiting for the newcomer | 1.7 s | 1.2 s | 1.2 s |
-RUN3
+
 In the first version the old members were current again after 1.1 s, and then waited 1.4 s more. A node that has just caught up gives silent peers the benefit of the doubt, and the newcomer, in a cold JVM, was the last to start. A member that has never signed anything now gets none (`LeaderFitness.noteNewcomer`).
 Each row is one run. Of the second that remains, 0.4 to 0.8 s pass in closing and opening the store, and the rest in handshakes and surveys. Every node had all its rekey checkpoints within 8 s of the command's start, and a candidate fetched 261 MiB in 3 s.
 
@@ -71,7 +71,15 @@ All seven planted bugs fork the log. It has one height, so a certificate of a ge
 
 ## What the simulator and a second look found
 
-SEEDS
+Mixed seeds, each with `--resizes`. Every failure is in the table below, but for one by the open CLIENT-611, in a run without a new seat.
+
+| Code | Seeds | Failed | Seats added | Later liars | Recoveries |
+|---|---|---|---|---|---|
+| The first, with a client that did not follow yet | 300 | 16 | 509 | 68 | 193 |
+| With that client, the candidates and the old quorums, in three steps | 1,200 | 0 | 2,036 | 289 | 887 |
+| After the second look at recoveries | 900 | 3 | 1,463 | 216 | 645 |
+| After the pause was shortened | over 200, cut short | 3 | | | |
+LASTROW
 
 | Found by | The fault | The cure |
 |---|---|---|
