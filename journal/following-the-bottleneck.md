@@ -77,6 +77,22 @@ The rig's own clients took 6.4 cores at 230,000, or 28 µs a message, of which s
 
 ## The other interfaces
 
+**The commands had the worst gap, and the simplest.** `tally publish` and `tally subscribe` ran without the optimizing compiler, which alone uses the processor's SHA-256 and AES. They now have it.
+These are seconds on four cores, against `tally dev` with four members in memory, with one partition. Each is one run, or the range of two, and every output was compared with its input.
+
+| Input | `publish`, before | After | `subscribe`, before | After |
+|---|---|---|---|---|
+| One line | 0.81 | 0.81 to 0.90 | 0.85 to 0.87 | 0.79 to 0.97 |
+| 200 lines | 0.84 to 0.90 | 0.89 to 0.95 | 0.88 to 0.95 | 0.93 to 0.99 |
+| 400,000 lines of 50 bytes | 4.7 | 2.9 | 1.9 | 1.9 |
+| 100,000 lines of 1 KB | 5.0 | 3.4 | 2.3 | 2.1 |
+| 200 lines of 500 KB | 4.1 | 3.2 | 2.2 | 1.8 |
+| 100,000 lines of 1 KB, encrypted | 17.2 | 4.1 | 9.9 | 3.2 |
+| 200 lines of 500 KB, encrypted | 11.5 | 5.8 | 7.6 | 4.3 |
+
+A small input pays about 50 ms, and a quarter of a second of CPU. Compiling at the usual thresholds, in place of four times those, saved up to 18% more on large inputs, but was not tried on small ones.
+`tally recover` also hashes much, still lacks that compiler, and was not timed. Nor was anything timed on a real disk.
+
 **`firehose`** was profiled only in a starved run. Hashing records is about an eighth of what a node does there besides compiling, and its highest rate was not measured again.
 
 **The gateway** was profiled at 40,000 messages a second through seven gateways, and not changed. The client library's threads take a little more than the gateway's own, and a third of that is the checking of signatures.

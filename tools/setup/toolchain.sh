@@ -21,6 +21,9 @@ prefer_utf8() {
 # For a command that ends within seconds, before the compilers and native Ed25519 would pay off. See journal/a-fast-start.md.
 brief_options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=4 -Dtallystick.portableSignatures=200)
 
+# After those, for a command that may carry any amount. Only the optimizing compiler uses the processor's SHA-256 and AES.
+bulk_options=(-XX:TieredStopAtLevel=4)
+
 # For simulated runs, which touch so much code that compiling it is half of their first minutes. Only Linux knows the
 # option for huge pages. See journal/cheaper-seeds.md.
 simulator_options=(-XX:+UseParallelGC -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9
