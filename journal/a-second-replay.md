@@ -42,4 +42,5 @@ The p99 was 0.6 s for 073fec630 with encryption, 23 s for the new code with encr
 - A node spends about 30 ms of CPU on each app's first key when few apps share a topic, mostly for the grant's chain of hashes, which it then keeps.
 
 **A test changed.** `SecondGovernanceLogTest` showed a publisher a second log once it had dropped the first. A publisher now keeps the first, and refuses the second. So the app in that test now reads the rival's topic in place of writing to it.
-Neither the old form nor the new one fails if `TopicDirectory` keeps keys by the topic's ID alone, which is what the test was written for. Why not was not traced.
+Planting the bug that it was written for, which keeps keys by the topic's ID alone, showed that all three tests of that class had ceased to prove anything. Their rival was an ordinary app, and those no longer have any key before they ask a node.
+The rival now holds its member's secret, and the planted bug fails the test.

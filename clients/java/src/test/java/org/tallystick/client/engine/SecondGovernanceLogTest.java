@@ -100,13 +100,21 @@ class SecondGovernanceLogTest {
         second.log.catalog = real.log.catalog;
         Receipt sent = second.await(publisher.send(OutgoingMessage.ofText(SECRET, "pay 200")));
 
-        var keys = new TopicKeys(news, rivals, new KeyHolder(second.appOf(3, "reader").identity));
+        var keys = new TopicKeys(news, rivals, holderOfTheSecretOf(3));
+        assertThat(keys.canSeal()).as("the rival has its own topic's key").isTrue();
         assertStaysSealed(sent, keys);
     }
 
     private void assertPaymentStaysSealedFor(int member, Topic other) {
-        var keys = new TopicKeys(other, second.log.catalog, new KeyHolder(second.appOf(member, "reader").identity));
+        var keys = new TopicKeys(other, second.log.catalog, holderOfTheSecretOf(member));
         assertStaysSealed(payment, keys);
+    }
+
+    /** An ordinary app has no key before it has asked a node, and so would open nothing in any case. */
+    private KeyHolder holderOfTheSecretOf(int member) {
+        var holder = new KeyHolder(second.appOf(member, Courier.NAME).identity);
+        assertThat(holder.secrets()).isNotEmpty();
+        return holder;
     }
 
     private static void assertStaysSealed(Receipt receipt, TopicKeys keys) {
