@@ -65,11 +65,12 @@ final class CredentialCommand {
                             description = "Leave out the pass with which the app gets the keys of encrypted topics.")
                     boolean lacksPass,
             @Mixin KeyringOptions keyring,
-            @Mixin SecretTopicOptions secretTopics) {
+            @Mixin SecretTopicOptions secretTopics,
+            @Mixin MirrorOptions mirrors) {
         Names.require(app);
-        if (publicKey != null && (!keyring.trusted().isEmpty() || !secretTopics.isEmpty())) {
+        if (publicKey != null && (!keyring.trusted().isEmpty() || !secretTopics.isEmpty() || !mirrors.isEmpty())) {
             throw new CommandException(
-                    "With --public-key, --trust-authority and --secret-topic belong to `tally credential accept`.");
+                    "With --public-key, --trust-authority, --secret-topic and --mirror belong to `tally credential accept`.");
         }
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
@@ -79,7 +80,7 @@ final class CredentialCommand {
         Function<AppId, TopicKeyring> keyringOf =
                 id -> lacksPass ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
-            ClientProfile profile = ClientProfile.issue(roster, member, authority, app);
+            ClientProfile profile = ClientProfile.issue(roster, member, authority, app).withMirrors(mirrors.parse(roster));
             profile = profile.withKeyring(
                     keyringOf.apply(profile.credential().app()).expecting(secretTopics.parse(roster, member)));
             new IssuedCredentials(authorityFile)
@@ -109,7 +110,8 @@ final class CredentialCommand {
             @Option(names = "--trust-authority", paramLabel = "MEMBER=HEX", description = KeyringOptions.TRUST)
                     @Nullable
                     List<String> trusted,
-            @Mixin SecretTopicOptions secretTopics) {
+            @Mixin SecretTopicOptions secretTopics,
+            @Mixin MirrorOptions mirrors) {
         Roster roster = RosterFile.readSigned(rosterFile);
         char[] passphrase = KeyFile.isEncrypted(KeyFile.requirePrivate(keyFile)) ? Passphrase.toOpen(keyFile) : null;
         PrivateKeys keys = passphrase == null ? KeyFile.read(keyFile) : KeyFile.read(keyFile, passphrase);
@@ -120,7 +122,7 @@ final class CredentialCommand {
                 .expecting(secretTopics.parse(roster, credential.app().member()));
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
-        new ClientProfile(roster, keys, credential, app.member(), keyring).write(file, rosterFile, passphrase);
+        new ClientProfile(roster, keys, credential, app.member(), keyring).withMirrors(mirrors.parse(roster)).write(file, rosterFile, passphrase);
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
     }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Option;
             LagCommand.class,
             GatewayCommand.class,
             FindCommand.class,
+            MirrorCommand.class,
             ReceiptCommand.class,
             VerifyCommand.class,
             AnchorCommand.class,

@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.crypto.Digest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -65,8 +66,11 @@ final class NodeBucket {
         this.counters = counters;
         objects = store.objects();
         seal = store.seal();
-        prefix = seat.roster().exchange().toString().substring(0, 16) + "/seat-" + seat.member() + "-group-"
-                + seat.groupId() + "/";
+        prefix = prefixOf(seat.roster().exchange(), seat.member(), seat.groupId());
+    }
+
+    static String prefixOf(Digest exchange, int member, int group) {
+        return exchange.toString().substring(0, 16) + "/seat-" + member + "-group-" + group + "/";
     }
 
     /** A recovery gives up what is damaged, so there an object that fails is an outage, however often it does (P1). */

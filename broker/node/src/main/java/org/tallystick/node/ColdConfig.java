@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -39,7 +40,7 @@ public final class ColdConfig {
     }
 
     public ColdStore open() {
-        return new ColdStore(new GuardedObjects(objects.get(), GuardedObjects.DEADLINE), seal, settings);
+        return new ColdStore(objects.get(), seal, settings);
     }
 
     /** Writes a new secret for "cold.seal". */
@@ -52,9 +53,7 @@ public final class ColdConfig {
 
     /** @param unpackers see {@link ColdSettings} */
     static ColdConfig parse(JsonSection in, Path dataFolder, int unpackers) {
-        if (in.has("folder") == in.has("endpoint")) {
-            throw in.wrong("endpoint", "or \"cold.folder\" must say where the history goes, and not both");
-        }
+        Supplier<ObjectStore> objects = storeIn(in, dataFolder);
         var keys = new ArrayList<>(List.of(sealIn(in, "seal")));
         if (in.has("formerSeal")) {
             keys.add(sealIn(in, "formerSeal"));
@@ -69,16 +68,25 @@ public final class ColdConfig {
                 millis(in, "auditSeconds", usual.auditMillis()),
                 (long) Limits.MIB * in.integer("cacheMib", 8, 1 << 20, (int) (usual.cacheBytes() / Limits.MIB)),
                 unpackers);
-        return new ColdConfig(in.has("folder") ? folderIn(in, dataFolder) : bucketIn(in), new Seal(keys), settings);
+        return new ColdConfig(objects, new Seal(keys), settings);
+    }
+
+    /** The store alone, which is all that a mirror needs. */
+    public static Supplier<ObjectStore> storeIn(JsonSection in, @Nullable Path dataFolder) {
+        if (in.has("folder") == in.has("endpoint")) {
+            throw in.wrong("endpoint", "or \"cold.folder\" must say where the history goes, and not both");
+        }
+        Supplier<ObjectStore> store = in.has("folder") ? folderIn(in, dataFolder) : bucketIn(in);
+        return () -> new GuardedObjects(store.get(), GuardedObjects.DEADLINE);
     }
 
     private static long millis(JsonSection in, String name, long usualMillis) {
         return 1000L * in.integer(name, 1, MAX_SECONDS, (int) (usualMillis / 1000));
     }
 
-    private static Supplier<ObjectStore> folderIn(JsonSection in, Path dataFolder) {
+    private static Supplier<ObjectStore> folderIn(JsonSection in, @Nullable Path dataFolder) {
         Path folder = in.path("folder");
-        if (folder.startsWith(dataFolder)) {
+        if (dataFolder != null && folder.startsWith(dataFolder)) {
             throw in.wrong("folder", "lies in the data folder, and would be lost with it");
         }
         return () -> new FolderObjects(folder);

@@ -83,7 +83,7 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     static Identity identityOf(ClientProfile profile) {
-        return new Identity(profile.roster(), profile.credential(), profile.keys(), profile.keyring());
+        return new Identity(profile.roster(), profile.credential(), profile.keys(), profile.keyring(), profile.mirrors());
     }
 
     static ClientOptions homedBy(ClientProfile profile, ClientOptions options) {

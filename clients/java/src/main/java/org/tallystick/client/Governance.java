@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.util.Optional;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
@@ -54,6 +55,12 @@ public final class Governance {
     /** Works something out from the latest catalog. The function runs on the client's thread, and must not keep the catalog. */
     public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader) {
         return client.call(() -> driver.engine.admin().read(reader));
+    }
+
+    /** The same, but empty unless a quorum has just shown that the catalog is the latest. */
+    public <T> CompletableFuture<Optional<T>> readConfirmed(Function<Catalog, T> reader) {
+        return client.call(() -> driver.engine.admin().read(reader, false))
+                .thenApply(read -> read.possiblyStale() ? Optional.empty() : Optional.of(read.value()));
     }
 
     /**

@@ -40,6 +40,11 @@ record GuardedListener(MemberListener listener) implements MemberListener {
     }
 
     @Override
+    public void onMirrorFailed(String why) {
+        guard(() -> listener.onMirrorFailed(why), () -> "The listener's onMirrorFailed failed.");
+    }
+
+    @Override
     public void onEvidence(ProvenOffence found) {
         guard(() -> listener.onEvidence(found), () -> "The listener's onEvidence failed.");
     }

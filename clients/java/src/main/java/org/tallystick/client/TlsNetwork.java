@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.config.MirrorAddress;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.route.Network;
@@ -51,12 +52,16 @@ final class TlsNetwork implements Network {
 
     @Override
     public Network.Connection connect(int group, int member, Receiver receiver) {
-        var connection = transport.connect(
-                loop,
-                self,
-                new RemoteIdentity.Node(group, member),
-                LinkLimits.CLIENT,
-                readers.apply(self::roster, receiver));
+        var node = new RemoteIdentity.Node(group, member);
+        return wrap(transport.connect(loop, self, node, LinkLimits.CLIENT, readers.apply(self::roster, receiver)));
+    }
+
+    @Override
+    public Network.Connection connect(MirrorAddress mirror, Receiver receiver) {
+        return wrap(transport.connect(loop, self, mirror, LinkLimits.CLIENT, readers.apply(self::roster, receiver)));
+    }
+
+    private static Network.Connection wrap(org.tallystick.transport.Connection connection) {
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {

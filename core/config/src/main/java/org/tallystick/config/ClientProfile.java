@@ -17,6 +17,7 @@ import org.tallystick.ledger.roster.Roster;
  *
  * @param home the member whose node it prefers
  * @param rosterMemory the changes of that roster which the app has learnt of
+ * @param mirrors from which its subscribers take a backlog
  */
 public record ClientProfile(
         Roster roster,
@@ -24,11 +25,19 @@ public record ClientProfile(
         Credential credential,
         int home,
         TopicKeyring keyring,
-        RosterMemory rosterMemory) {
+        RosterMemory rosterMemory,
+        List<MirrorAddress> mirrors) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClientProfile {
         Objects.checkIndex(home, roster.members().size());
+        mirrors = List.copyOf(mirrors);
+    }
+
+    /** One that names no mirrors. */
+    public ClientProfile(
+            Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring, RosterMemory rosterMemory) {
+        this(roster, keys, credential, home, keyring, rosterMemory, List.of());
     }
 
     /** One that lies in no file. */
@@ -67,21 +76,29 @@ public record ClientProfile(
         ObjectNode json = PublicFiles.toJson(roster, credential)
                 .put("roster", JsonFile.relative(file, rosterFile))
                 .put("home", roster.memberName(home));
+        if (!mirrors.isEmpty()) {
+            var list = json.putArray("mirrors");
+            mirrors.forEach(mirror -> list.add(mirror.toString()));
+        }
         json.set("keys", KeyFile.toJson(keys, passphrase));
         JsonFile.writeSecret(file, keyring.addTo(json));
     }
 
     /** The same app, with a roster that may give other addresses. */
     public ClientProfile withRoster(Roster other) {
-        return new ClientProfile(other, keys, credential, home, keyring, rosterMemory);
+        return new ClientProfile(other, keys, credential, home, keyring, rosterMemory, mirrors);
     }
 
     public ClientProfile withMemory(RosterMemory other) {
-        return new ClientProfile(roster, keys, credential, home, keyring, other);
+        return new ClientProfile(roster, keys, credential, home, keyring, other, mirrors);
     }
 
     public ClientProfile withKeyring(TopicKeyring other) {
-        return new ClientProfile(roster, keys, credential, home, other, rosterMemory);
+        return new ClientProfile(roster, keys, credential, home, other, rosterMemory, mirrors);
+    }
+
+    public ClientProfile withMirrors(List<MirrorAddress> others) {
+        return new ClientProfile(roster, keys, credential, home, keyring, rosterMemory, others);
     }
 
     private static ClientProfile parse(JsonSection in, RosterMemory memory) {
@@ -95,6 +112,7 @@ public record ClientProfile(
                 credential,
                 in.has("home") ? in.member("home", roster) : member,
                 TopicKeyring.parse(in).rememberingIn(KeyFolder.beside(in.file())),
-                memory);
+                memory,
+                in.has("mirrors") ? in.listOf("mirrors", MirrorAddress::parse, "MEMBER/APP@HOST:PORT") : List.of());
     }
 }

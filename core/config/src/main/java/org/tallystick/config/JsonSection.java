@@ -129,14 +129,18 @@ public final class JsonSection {
     }
 
     public List<Address> addresses(String name) {
+        return listOf(name, Address::parse, "host:port");
+    }
+
+    public <T> List<T> listOf(String name, Function<String, T> parse, String form) {
         JsonNode list = required(name);
         try {
             MalformedException.require(list.isArray(), "it is no list");
             return IntStream.range(0, list.size())
-                    .mapToObj(i -> Address.parse(list.get(i).asText()))
+                    .mapToObj(i -> parse.apply(list.get(i).asText()))
                     .toList();
         } catch (MalformedException e) {
-            throw wrong(name, "must be a list of host:port");
+            throw wrong(name, "must be a list of " + form);
         }
     }
 

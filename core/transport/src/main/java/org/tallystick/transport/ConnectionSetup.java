@@ -37,7 +37,8 @@ final class ConnectionSetup {
             var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
             IdentityClaim claim = IdentityClaim.decode(TlsKey.claimIn(certificate));
             if (greeting instanceof Greeting.Caller caller
-                    && claim.peer().equals(caller.expected())
+                    && caller.expected() instanceof ExpectedPeer.OfNode called
+ && claim.peer().equals(called.node())
                     && claim.isAheadOf(news.roster())) {
                 unchecked = certificate;
             } else {

@@ -32,16 +32,15 @@ interface Greeting {
     }
 
     /** The side that connects. */
-    record Caller(LatestRoster rosters, RemoteIdentity.Node expected, int lane, ConnectionHandler handler)
+    record Caller(LatestRoster rosters, ExpectedPeer expected, int lane, ConnectionHandler handler)
             implements Greeting {
         @Override
         public void onIdentified(Connection connection, RemoteIdentity peer) throws TransportException {
             Roster roster = rosters.get();
-            if (!peer.equals(expected)) {
+            if (!expected.is(peer, roster)) {
                 throw new TransportException(
                         Reason.WRONG_PEER,
-                        IdentityClaim.describe(peer, roster) + " answered instead of "
-                                + IdentityClaim.describe(expected, roster) + ". Check the addresses in roster.json.");
+                        IdentityClaim.describe(peer, roster) + " answered instead of " + expected.describe(roster));
             }
             sendAtOnce(connection, out -> out.u8(lane).u32(roster.epoch()));
         }

@@ -1,5 +1,6 @@
 package org.tallystick.transport;
 
+import org.tallystick.config.MirrorAddress;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -179,8 +180,15 @@ public final class Transport implements AutoCloseable {
             int lane,
             LinkLimits limits,
             ConnectionHandler handler) {
-        var greeting = new Greeting.Caller(self.rosters(), node, lane, handler);
+        var greeting = new Greeting.Caller(self.rosters(), new ExpectedPeer.OfNode(node), lane, handler);
         return connect(loop, self.certificate(), address, limits, greeting);
+    }
+
+    /** The same for a mirror, which proves itself as an app. */
+    public Connection connect(
+            Loop loop, LocalIdentity self, MirrorAddress mirror, LinkLimits limits, ConnectionHandler handler) {
+        var greeting = new Greeting.Caller(self.rosters(), new ExpectedPeer.OfMirror(mirror), 0, handler);
+        return connect(loop, self.certificate(), mirror.address(), limits, greeting);
     }
 
     Connection connect(

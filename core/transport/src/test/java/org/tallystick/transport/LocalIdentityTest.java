@@ -188,7 +188,7 @@ class LocalIdentityTest {
                 TlsKey.certify(claim),
                 server.address(),
                 LinkLimits.CLIENT,
-                new Greeting.Caller(new LatestRoster(roster), NODE, 0, end));
+                new Greeting.Caller(new LatestRoster(roster), new ExpectedPeer.OfNode(NODE), 0, end));
         return end;
     }
 }

@@ -103,6 +103,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--cold", description = "Move history to object stores within seconds, and let those fail too.")
     private boolean goesCold;
 
+    // Turn it on after a change to how a subscriber reads. See journal/mirrors.md.
+    @Option(names = "--mirrors", description = "As --cold, and read backlogs from mirrors, some of which lie.")
+    private boolean hasMirrors;
+
     @Option(
             names = "--costs",
             description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
@@ -184,6 +188,7 @@ public final class SimulateCommand implements Callable<Integer> {
             case SECRETS -> hasSecrets;
             case GROWTH -> hasGrowth;
             case COLD -> goesCold;
+            case MIRRORS -> hasMirrors;
         };
     }
 

@@ -159,8 +159,11 @@ public final class Simulation {
             traffic.addRegisters();
         }
         recruitLiars();
-        if (has(Variant.COLD)) {
+        if (has(Variant.COLD) || has(Variant.MIRRORS)) {
             cold = groups.stream().map(RandomColdHistory::new).toList();
+        }
+        if (has(Variant.MIRRORS)) {
+            exchange.context().network().openMirrors();
         }
         List<MemoryAudit> memory = groups.stream().map(MemoryAudit::new).toList();
         groups.forEach(SimulatedExchange::startAll);
@@ -209,6 +212,9 @@ public final class Simulation {
         if (secrets != null && dice.chance(OUTLASTED_REMOVALS)) {
             secrets.outlastARemoval();
         }
+        if (has(Variant.MIRRORS)) {
+            traffic.topics().forEach(_ -> addLateSubscriber());
+        }
         traffic.publishEverywhere();
         withPolitics(RandomGovernance::publish);
         withSecrets(RandomSecrets::publish);
@@ -241,6 +247,13 @@ public final class Simulation {
                 rotten.stream().filter(hosts.machines()::contains).toList();
         if (!mended.isEmpty() || dice.chance(0.3)) {
             readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
+        }
+    }
+
+    /** It reads from the beginning, and so has a backlog. */
+    private void addLateSubscriber() {
+        if (!traffic.topics().isEmpty()) {
+            exchange.subscriberAt(dice.nextInt(founders.size()), dice.oneOf(traffic.topics()));
         }
     }
 
@@ -393,6 +406,9 @@ public final class Simulation {
         traffic.flow(durationMicros, randomFaults::isRaging);
         withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
         withSecrets(owner -> owner.flow(durationMicros, randomFaults::isRaging));
+        if (has(Variant.MIRRORS)) {
+            world.repeat(durationMicros / dice.nextInt(2, 5), randomFaults::isRaging, this::addLateSubscriber);
+        }
         if (has(Variant.GROWTH)) {
             world.repeat(durationMicros / dice.nextInt(2, 7), randomFaults::isRaging, () -> {
                 if (secrets != null && dice.nextBoolean()) {

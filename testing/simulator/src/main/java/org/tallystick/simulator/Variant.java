@@ -27,5 +27,7 @@ public enum Variant {
     GROWTH,
 
     /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
-    COLD
+    COLD,
+    /** The same, and apps know mirrors of those stores. Any number of the mirrors lie, stall or serve lost branches. */
+    MIRRORS
 }

@@ -25,6 +25,11 @@ public interface MemberListener {
         System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, why);
     }
 
+    /** A mirror has failed, and is left alone for a minute. Its backlog comes from another, or from the members. */
+    default void onMirrorFailed(String why) {
+        System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, why);
+    }
+
     /**
      * Members have signed two histories of a partition, which takes more liars than the exchange tolerates. The client passes
      * the evidence to every member. Save {@link ProvenOffence#toFile} too: it needs none of them.

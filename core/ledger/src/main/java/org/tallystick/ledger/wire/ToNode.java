@@ -28,6 +28,11 @@ public sealed interface ToNode extends Encodable {
     /** The most partitions that one connection may subscribe to. */
     int MAX_SUBSCRIPTIONS = 16_384;
 
+    /** The most that a mirror sends for one {@link Fetch}, beside its last range, and how many it takes at once on a connection. */
+    int MAX_MIRRORED_BYTES = 4 * Limits.MIB;
+
+    int MAX_MIRROR_REQUESTS = 16;
+
     /** What to send on a connection of that level. A node closes one that brings a request which it does not know. */
     default ToNode forLevel(int level) {
         return this;

@@ -51,8 +51,11 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
     // own work costs a machine that they share with them. See journal/reading-a-backlog.md.
     @Option(
             names = "--returning-yield",
-            description = "Returning subscribers get only idle cores, as if they ran elsewhere.")
+            description = "Returning subscribers and mirrors get only idle cores, as if they ran elsewhere.")
     private boolean returningYield;
+
+    @Option(names = "--mirrors", paramLabel = "N", description = "With --cold: each member runs so many mirrors, which the subscribers know.")
+    private int mirrors;
 
     @Option(
             names = {"-h", "--help"},
@@ -89,7 +92,7 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
         Plan plan = options.plan(workload, List.of());
         try (CorePinning pinning = pins ? CorePinning.start(plan.processCount()) : null;
                 var workspace = new RunWorkspace(out, keep, pinning == null ? List.of() : pinning.commandPrefix())) {
-            return new LocalRun(plan, workspace, returningYield).run(out);
+            return new LocalRun(plan, workspace, returningYield, mirrors).run(out);
         }
     }
 }

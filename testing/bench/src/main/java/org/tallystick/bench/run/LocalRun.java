@@ -1,5 +1,12 @@
 package org.tallystick.bench.run;
 
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
+import java.util.Collection;
+import org.tallystick.node.local.ExchangeFolder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.tallystick.bench.machine.ProcessUsage;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,8 +48,16 @@ final class LocalRun {
     private final List<RunWorkspace.Child> started = new ArrayList<>();
 
     private final boolean returningYield;
+    private final int mirrorsPerMember;
 
-    LocalRun(Plan plan, RunWorkspace workspace, boolean returningYield) {
+    LocalRun(Plan plan, RunWorkspace workspace, boolean returningYield, int mirrorsPerMember) {
+        if (mirrorsPerMember < 0 || (mirrorsPerMember > 0 && plan.cold().isEmpty())) {
+            throw new IllegalArgumentException("--mirrors takes a number from 0 on, and needs cold history, such as --cold uploadSeconds=5.");
+        }
+        if (mirrorsPerMember > 0 && plan.groups() > 1 && !plan.cold().containsKey("endpoint")) {
+            throw new IllegalArgumentException("With several groups, --mirrors needs a bucket that a member's nodes share.");
+        }
+        this.mirrorsPerMember = mirrorsPerMember;
         this.returningYield = returningYield;
         this.plan = plan;
         this.workspace = workspace;
@@ -69,7 +84,17 @@ final class LocalRun {
             RunWorkspace.Child topics = startClients("topics", 1, 1, "topics");
             await("the topics", () -> !topics.isAlive());
 
+            Map<Path, RunWorkspace.Child> mirrors = startMirrors();
+            double cpuBefore = cpuSecondsOf(mirrors.values());
             runLoad();
+            if (!mirrors.isEmpty()) {
+                progress.clear();
+                System.out.printf(
+                        "%d mirrors sent %.0f MB, and used %.1f CPU s.%n",
+                        mirrors.size(),
+                        mirrors.keySet().stream().mapToLong(file -> BenchMirrors.sentBytes(file).orElse(0)).sum() / 1e6,
+                        cpuSecondsOf(mirrors.values()) - cpuBefore);
+            }
             if (!plan.readBackFrom().isEmpty()) {
                 readBack();
             }
@@ -79,6 +104,30 @@ final class LocalRun {
             progress.clear();
         }
         return RunSteps.report(folder, out);
+    }
+
+    private Map<Path, RunWorkspace.Child> startMirrors() throws IOException, InterruptedException {
+        var mirrors = new LinkedHashMap<Path, RunWorkspace.Child>();
+        if (mirrorsPerMember > 0) {
+            progress.show("Starting the mirrors");
+            var options = new ArrayList<>(List.of("-Xmx1g"));
+            options.addAll(MachineSize.optionsForShareOf(2));
+            workspace.startsYielding = returningYield;
+            for (Path file : BenchMirrors.prepare(ExchangeFolder.open(folder.exchange()), mirrorsPerMember)) {
+                started.add(workspace.start("mirror-" + mirrors.size(), options, List.of(), "mirror", "--config", file.toAbsolutePath().toString()));
+                mirrors.put(file, started.getLast());
+            }
+            await("the mirrors", () -> mirrors.keySet().stream().allMatch(file -> BenchMirrors.sentBytes(file).isPresent()));
+        }
+        return mirrors;
+    }
+
+    private static double cpuSecondsOf(Collection<RunWorkspace.Child> children) {
+        return children.stream()
+                .flatMap(child -> Stream.concat(Stream.of(child.tied().process().toHandle()), child.tied().process().descendants()))
+                .flatMap(process -> ProcessUsage.of(process.pid()).stream())
+                .mapToDouble(ProcessUsage::cpuSeconds)
+                .sum();
     }
 
     private void warnIfDiskIsSmall() {

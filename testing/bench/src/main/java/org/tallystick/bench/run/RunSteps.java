@@ -1,5 +1,6 @@
 package org.tallystick.bench.run;
 
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,12 @@ abstract class RunSteps {
         if (!plan.cold().isEmpty()) {
             LocalColdStores.addTo(ExchangeFolder.open(folder.exchange()), plan.cold());
         }
+    }
+
+    @Command(name = "mirror", hidden = true)
+    void mirror(@Mixin Dir dir, @Option(names = "--config", required = true) String name)
+            throws IOException, InterruptedException {
+        BenchMirrors.run(dir.folder().exchange().resolve(name));
     }
 
     @Command(name = "nodes", description = "Runs members on this machine, with their faults, until it is stopped.")

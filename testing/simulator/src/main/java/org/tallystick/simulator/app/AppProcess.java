@@ -1,5 +1,9 @@
 package org.tallystick.simulator.app;
 
+import org.tallystick.client.model.MemberListener;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.simulator.machine.SimulatedMirror;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,14 +82,30 @@ public final class AppProcess {
                         app.keys(),
                         context.checker().apps().secrets().isInUse()
                                 ? context.founders().keyringOf(app)
-                                : TopicKeyring.EMPTY),
+                                : TopicKeyring.EMPTY,
+ context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster) : List.of()),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)
-                        .withListener(this::onLeft),
+                        .withListener(new MemberListener() {
+                            @Override
+                            public void onLeft(MemberChange change) {
+                                AppProcess.this.onLeft(change);
+                            }
+
+                            @Override
+                            public void onMirrorFailed(String why) {
+                                context.world().record(Milestone.MIRROR_LEFT, why);
+                            }
+                        }),
                 new Network() {
                     @Override
                     public Connection connect(int group, int member, Receiver receiver) {
                         return AppProcess.this.connect(group, member, receiver);
+                    }
+
+                    @Override
+                    public Connection connect(MirrorAddress mirror, Receiver receiver) {
+                        return new SimulatedMirror(context, mirror, asInputs(receiver, _ -> true));
                     }
 
                     @Override
@@ -163,33 +183,41 @@ public final class AppProcess {
     }
 
     private Connection connect(int group, int member, Receiver receiver) {
-        var connection =
-                new SimulatedConnection(context.group(group), app.credential().app(), rosters, member, new Receiver() {
-                    @Override
-                    public void onMessage(ToClient message) {
-                        if (isReached.test(member) && !isLost.test(message)) {
-                            use(_ -> receiver.onMessage(message));
-                        }
-                    }
-
-                    @Override
-                    public void onMalformed(String problem) {
-                        use(_ -> receiver.onMalformed(problem));
-                    }
-
-                    @Override
-                    public void onClosed(String reason) {
-                        use(_ -> receiver.onClosed(reason));
-                    }
-
-                    @Override
-                    public void onRefused(String reason) {
-                        use(_ -> receiver.onRefused(reason));
-                    }
-                });
+        var connection = new SimulatedConnection(
+                context.group(group),
+                app.credential().app(),
+                rosters,
+                member,
+                asInputs(receiver, message -> isReached.test(member) && !isLost.test(message)));
         connections.removeIf(SimulatedConnection::isClosed);
         connections.add(connection);
         return connection;
+    }
+
+    private Receiver asInputs(Receiver receiver, Predicate<ToClient> arrives) {
+        return new Receiver() {
+            @Override
+            public void onMessage(ToClient message) {
+                if (arrives.test(message)) {
+                    use(_ -> receiver.onMessage(message));
+                }
+            }
+
+            @Override
+            public void onMalformed(String problem) {
+                use(_ -> receiver.onMalformed(problem));
+            }
+
+            @Override
+            public void onClosed(String reason) {
+                use(_ -> receiver.onClosed(reason));
+            }
+
+            @Override
+            public void onRefused(String reason) {
+                use(_ -> receiver.onRefused(reason));
+            }
+        };
     }
 
     long startedAtMicros() {

@@ -37,6 +37,9 @@ public final class SimulatedBucket implements ObjectStore {
     private final TreeMap<String, byte[]> unspoilt = new TreeMap<>();
 
     private final TreeMap<String, byte[]> objects = new TreeMap<>();
+    /** Every segment that it was ever given, as a mirror with a long memory would have them. */
+    private final TreeMap<String, byte[]> everPut = new TreeMap<>();
+
     private long sizeBytes;
     private State state = State.SOUND;
     private boolean hasBeenDown;
@@ -123,6 +126,7 @@ public final class SimulatedBucket implements ObjectStore {
         refuseIf(state == State.DOWN || state == State.FULL);
         keep(key, bytes);
         unspoilt.put(key, bytes);
+        everPut.put(key, bytes);
         if (state == State.SPOILING) {
             hasSpoilt = true;
             spoil(key);
@@ -165,6 +169,16 @@ public final class SimulatedBucket implements ObjectStore {
         if (!key.endsWith("/reserve")) {
             world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
         }
+    }
+
+    /** Adds what it holds, or else what it was ever given before the group's first recovery, expired and lost branches included. */
+    void copyTo(SimulatedBucket other, boolean isNostalgic) {
+        (isNostalgic ? everPut : objects).forEach((key, bytes) -> {
+            String name = key.substring(key.lastIndexOf('/') + 1);
+            if (!isNostalgic || SegmentName.parse(0, name).filter(parsed -> parsed.recovery() == 0).isPresent()) {
+                other.keep(key, bytes);
+            }
+        });
     }
 
     private void keep(String key, byte[] bytes) {

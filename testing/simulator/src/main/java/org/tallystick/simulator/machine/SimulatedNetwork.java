@@ -46,6 +46,7 @@ public final class SimulatedNetwork {
     private final Map<SimulatedMachine, Long> busyUntilMicros = new HashMap<>();
     private final List<BiConsumer<SimulatedMachine, PeerMessage>> taps = new ArrayList<>();
     private boolean hasShapedLinks;
+    private boolean hasMirrors;
     private Conditions conditions = Conditions.FAIR;
     private long latencyMicros = 500;
     private ToLongFunction<PeerMessage> microsToTakeIn = _ -> 0;
@@ -62,6 +63,15 @@ public final class SimulatedNetwork {
     }
 
     /** The members' machines in the roster's order, then any twins. */
+    /** From now on, apps that start know a {@link SimulatedMirror} of each member. Only that of group 0 is asked. */
+    public void openMirrors() {
+        hasMirrors = true;
+    }
+
+    public boolean hasMirrors() {
+        return hasMirrors;
+    }
+
     public List<SimulatedMachine> machines() {
         return Collections.unmodifiableList(machines);
     }

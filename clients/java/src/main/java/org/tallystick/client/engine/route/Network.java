@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -8,6 +9,11 @@ import org.tallystick.ledger.wire.ToNode;
 public interface Network {
     /** Starts to connect. The engine sends nothing until the node's first message arrives. */
     Connection connect(int group, int member, Receiver receiver);
+
+    /** The same for one of the mirrors that the client's identity names. */
+    default Connection connect(MirrorAddress mirror, Receiver receiver) {
+        throw new IllegalStateException("This network reaches no mirrors");
+    }
 
     /** A later roster if a connection has brought proof of one. It has before any message that rests on it. */
     default Roster latest(Roster known) {

@@ -20,6 +20,7 @@ import org.tallystick.ledger.wire.ToClient;
 public final class Routes {
     public final MemberClocks clocks;
     public final Contact contact;
+    final Mirrors mirrors;
 
     final Scheduler scheduler;
     final TrustedRoster trusted;
@@ -49,6 +50,7 @@ public final class Routes {
         this.recoveries = new RecoveryFetcher(scheduler, trusted);
         this.network = network;
         this.listener = options.listener();
+        this.mirrors = new Mirrors(scheduler, network, listener, options.homeOnly() ? List.of() : identity.mirrors());
         this.requestTimeoutMicros = Scheduler.microsOf(options.requestTimeout());
     }
 

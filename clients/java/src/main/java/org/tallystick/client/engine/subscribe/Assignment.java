@@ -70,6 +70,8 @@ final class Assignment {
     boolean isStartChecked;
 
     long receivedBytes;
+    /** Until then it stays with the members, because the mirrors had no more of it. */
+    long mirrorAgainAtMicros = Long.MIN_VALUE;
     /** The oldest proven batch that the member in use has yet to deliver, if a standby has proved one. */
     Fetcher.@Nullable Debt debt;
 

@@ -87,6 +87,7 @@ final class Fetcher implements RouteUser {
     private final Scheduler.Alarm retry;
     private final ReadHedge hedge;
     private final StripedReader stripedReader;
+    private final MirrorReader mirrorReader;
     private @Nullable Link link;
     /** The same, or the one before while there is none. */
     private @Nullable Link lastLink;
@@ -111,6 +112,7 @@ final class Fetcher implements RouteUser {
         this.retry = scheduler.alarm(this::retry);
         this.hedge = new ReadHedge(scheduler, trusted, this);
         this.stripedReader = new StripedReader(scheduler, trusted, this);
+        this.mirrorReader = new MirrorReader(scheduler, trusted, this);
         this.recoveryCheck = new RecoveryCheck(scheduler, trusted, this, subscriber);
         route.add(this);
     }
@@ -124,7 +126,7 @@ final class Fetcher implements RouteUser {
         return link != null
                 && !route.isSilent()
                 && (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height)
-                && (assignment.isSubscribed || readsInStripes(assignment))
+                && (assignment.isSubscribed || readsElsewhere(assignment))
                 && scheduler.now() - assignment.refusedAtMicros > SLOW_RETRY_MICROS;
     }
 
@@ -218,9 +220,9 @@ final class Fetcher implements RouteUser {
         return assignment.equals(assignmentIndex.get(assignment.cursor.partition));
     }
 
-    /** Other members may then be holding it up, so the one in use does not answer for its delay. */
-    boolean readsInStripes(Assignment assignment) {
-        return stripedReader.reads(assignment);
+    /** Other members or a mirror may then be holding it up, so the one in use does not answer for its delay. */
+    boolean readsElsewhere(Assignment assignment) {
+        return stripedReader.reads(assignment) || mirrorReader.reads(assignment);
     }
 
     boolean isPaused() {
@@ -240,6 +242,7 @@ final class Fetcher implements RouteUser {
         if (assignments.remove(assignment.cursor.partition, assignment)) {
             assignmentIndex.remove(assignment.cursor.partition);
             suspend(assignment);
+            mirrorReader.forget(assignment);
             stripedReader.proceed();
         }
     }
@@ -267,6 +270,7 @@ final class Fetcher implements RouteUser {
         }
         subscribe.request();
         stripedReader.proceed();
+        mirrorReader.proceed();
     }
 
     private void onFree() {
@@ -284,9 +288,14 @@ final class Fetcher implements RouteUser {
             return;
         }
         var request = new ArrayList<Assignment>();
+        var behind = new ArrayList<Assignment>();
         for (Assignment assignment : unsubscribed) {
+            mirrorReader.forget(assignment);
             if (holds(assignment) && !assignment.cursor.isLocated()) {
                 new StartLocator(trusted, reader, assignment).start();
+            } else if (holds(assignment) && mirrorReader.mayHelp(assignment)) {
+                suspend(assignment);
+                behind.add(assignment);
             } else if (holds(assignment)) {
                 request.add(assignment);
             }
@@ -294,6 +303,9 @@ final class Fetcher implements RouteUser {
         unsubscribed.clear();
         for (int from = 0; from < request.size(); from += ToNode.MAX_ITEMS) {
             send(reader, request.subList(from, Math.min(request.size(), from + ToNode.MAX_ITEMS)));
+        }
+        for (int from = 0; from < behind.size(); from += ToNode.MAX_ITEMS) {
+            mirrorReader.consider(reader, behind.subList(from, Math.min(behind.size(), from + ToNode.MAX_ITEMS)));
         }
         grantCredit();
     }
@@ -319,10 +331,12 @@ final class Fetcher implements RouteUser {
         unconfirmed.clear();
         refused.clear();
         stripedReader.end(0);
+        mirrorReader.forgetAll();
         hedge.forgetWatches();
         for (Assignment assignment : assignments.values()) {
             forgetSubscription(assignment);
             assignment.refusals = 0;
+            assignment.mirrorAgainAtMicros = Long.MIN_VALUE;
             assignment.cursor.forgetClaim();
             unsubscribed.add(assignment);
         }
@@ -474,7 +488,10 @@ final class Fetcher implements RouteUser {
             throw e;
         }
 
-        if (bytes >= StripedReader.TELLING_RANGE_BYTES) {
+        if (bytes >= StripedReader.TELLING_RANGE_BYTES && holds(assignment) && mirrorReader.mayHelp(assignment)) {
+            suspend(assignment);
+            add(assignment);
+        } else if (bytes >= StripedReader.TELLING_RANGE_BYTES) {
             stripedReader.consider(from, assignment, bytes / range.batches().size());
         }
     }
@@ -484,6 +501,15 @@ final class Fetcher implements RouteUser {
             enqueue(assignment, assignment.cursor.onFetched(range, assignment.marked(source)), bytes);
         } catch (ClientException diverged) {
             recoveryCheck.confirm(assignment, diverged);
+        }
+    }
+
+    /** The standing of the member in use marks the messages, since a mirror has none. Its bytes are no excuse for that member. */
+    void takeMirrored(Assignment assignment, CertifiedRange range, int mirrorsMember) throws InvalidProofException {
+        var source = new Message.Source(mirrorsMember, link == null || link.source().possiblyStale());
+        MessageIterator wanted = assignment.cursor.onMirrored(range, source);
+        if (wanted != null) {
+            subscriber.enqueue(assignment, wanted);
         }
     }
 
@@ -507,6 +533,7 @@ final class Fetcher implements RouteUser {
                     .map(gap -> isUnconfirmed || assignment.isTopicUnconfirmed ? gap.markedAsPossiblyStale() : gap)
                     .ifPresent(gap -> subscriber.enqueue(assignment, gap));
             if (assignment.cursor.height() != before) {
+                assignment.mirrorAgainAtMicros = Long.MIN_VALUE;
                 assignment.unconfirmed.onJump(
                         proof, isUnconfirmed, trusted.roster().epoch());
             }
@@ -571,6 +598,7 @@ final class Fetcher implements RouteUser {
         assignments.clear();
         assignmentIndex.clear();
         stripedReader.end(0);
+        mirrorReader.forgetAll();
         unsubscribed.clear();
         refused.clear();
         route.remove(this);

@@ -146,7 +146,7 @@ final class Witness {
 
     private boolean isUnreached(int partition, long height) {
         Assignment assignment = fetcher.assignmentOf(partition);
-        return assignment != null && assignment.cursor.height() < height && !fetcher.readsInStripes(assignment);
+        return assignment != null && assignment.cursor.height() < height && !fetcher.readsElsewhere(assignment);
     }
 
     /** One proof at a time, so false claims cost the client little. It is of the oldest claim, so busy partitions hide no other. */
@@ -240,7 +240,7 @@ final class Witness {
     private boolean isOpen(Race running) {
         return !link.isClosed()
                 && fetcher.holds(running.assignment)
-                && !fetcher.readsInStripes(running.assignment)
+                && !fetcher.readsElsewhere(running.assignment)
                 && running.assignment.cursor.height() < running.height
                 && fetcher.hasBeenFreeSince(running.atMicros);
     }

@@ -33,6 +33,7 @@ import org.tallystick.ledger.wire.ToNode;
  * startAtClaimed           unlocated -> located, on one member's word
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
+ * onMirrored               the same
  * onFetched                pinned -> pinned further on
  * dropLostCheckpoints,     pinned, or located at a position -> the same further back, or located, at the same offset
  *   goBackTo
@@ -273,6 +274,32 @@ public final class Cursor {
             trusted.verifier().verifyAfter(head, range);
         }
         return advance(range.batches(), trusted.viewOf(range), source);
+    }
+
+    /**
+     * As {@link #onDelivered}, for a range from a mirror, which may begin earlier. A mirror may hold a branch that a recovery has given
+     * up, so nothing that it sends shows that the reader has diverged. What is refused leaves the cursor as it was.
+     */
+    public @Nullable MessageIterator onMirrored(CertifiedRange range, Message.Source source)
+            throws InvalidProofException {
+        long behind = height + 1 - range.first().height();
+        InvalidProofException.check(
+                range.partition() == partition && behind >= 0 && behind < range.batches().size(),
+                "the batches do not hold the one that was asked for");
+        var rest = new CertifiedRange(
+                range.batches().subList((int) behind, range.batches().size()), range.certificate());
+        long before = divergedInRecovery;
+        try {
+            return onDelivered(rest, source);
+        } catch (ClientException contradicts) {
+            divergedInRecovery = before;
+            throw InvalidProofException.outdated("its batches contradict what has been read");
+        }
+    }
+
+    /** The time of the last batch that it has verified, or else of the one at which it was started. It is 0 if that is unknown. */
+    public long placeMillis() {
+        return head == null && origin != null ? origin.batch().timeMillis() : timeMillis();
     }
 
     /** Refuses a batch that a recovery is known to have given up. An honest member may hold one, so its server is only taken for stale. */

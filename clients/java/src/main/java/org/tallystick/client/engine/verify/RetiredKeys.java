@@ -62,7 +62,7 @@ public final class RetiredKeys {
         return false;
     }
 
-    boolean vouchFor(@Nullable CertifiedRange range) {
+    public boolean vouchFor(@Nullable CertifiedRange range) {
         return range != null && !areOfNoConcern() && vouchFor(range.last().header(), range.certificate());
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.bench.broker.tallystick;
 
+import org.tallystick.config.MirrorAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,10 +54,12 @@ final class TallystickClients implements BenchClients {
     private final ReceiptOpener opener = new ReceiptOpener();
     private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
+    private final List<MirrorAddress> mirrors;
 
     TallystickClients(ExchangeFolder exchange, Options options) {
         this.exchange = exchange;
         this.options = options;
+        mirrors = BenchMirrors.namesIn(exchange);
         ClientOptions separate = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT);
         clientOptions = options.shareVerification() ? separate.withProofs(new ProofCache(SHARED_SIGNATURES)) : separate;
         runtime = new ClientRuntime(options.threads());
@@ -65,7 +68,7 @@ final class TallystickClients implements BenchClients {
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
         return runtime.connect(
-                exchange.issue(identity.home(), identity.name()), chosen.withListener(moves.of(identity.name())));
+                exchange.issue(identity.home(), identity.name()).withMirrors(mirrors), chosen.withListener(moves.of(identity.name())));
     }
 
     @Override

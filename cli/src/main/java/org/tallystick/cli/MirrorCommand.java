@@ -1,0 +1,28 @@
+package org.tallystick.cli;
+
+import java.util.concurrent.Callable;
+import org.tallystick.client.model.ClientOptions;
+import java.io.IOException;
+import org.tallystick.node.mirror.Mirror;
+import org.tallystick.node.mirror.MirrorConfig;
+import java.nio.file.Path;
+import org.tallystick.client.TallyClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "mirror", description = "Serve subscribers' backlogs from your member's cold history. Runs in the foreground.")
+final class MirrorCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "CONFIG", description = "The mirror's configuration: see docs/guides/mirrors.md.")
+    private Path file = Path.of("");
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        MirrorConfig config = MirrorConfig.read(file);
+        try (TallyClient client = TallyClient.connect(config.profile(), ClientOptions.DEFAULT);
+                var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader))) {
+            System.out.println("ready: name it in profiles as " + config.name());
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package org.tallystick.client.engine.route;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallystick.client.model.MemberListener;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.client.engine.time.Scheduler;
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+
+/** The mirrors that a client knows, and which of them it is leaving alone. They are no members, so no {@link Route} counts them. */
+public final class Mirrors {
+    /** So many failures within a minute rest them all, or a long list of dead ones would cost a timeout each. */
+    private static final int FAILURES_OF_ALL = 2;
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final MemberListener listener;
+    private final List<MirrorAddress> all;
+    private final Map<MirrorAddress, Long> failedAtMicros = new HashMap<>(0);
+
+    Mirrors(Scheduler scheduler, Network network, MemberListener listener, List<MirrorAddress> all) {
+        this.scheduler = scheduler;
+        this.network = network;
+        this.listener = listener;
+        this.all = all;
+    }
+
+    public boolean areAvailable() {
+        if (all.isEmpty()) {
+            return false;
+        }
+        failedAtMicros.values().removeIf(micros -> scheduler.now() - micros >= MEMORY_MICROS);
+        return failedAtMicros.size() < FAILURES_OF_ALL && !failedAtMicros.keySet().containsAll(all);
+    }
+
+    /** At random, which spreads a crowd over them. Call it only if some {@link #areAvailable}. */
+    public MirrorAddress choose() {
+        List<MirrorAddress> well = all.stream().filter(one -> !failedAtMicros.containsKey(one)).toList();
+        return well.get(scheduler.random().nextInt(well.size()));
+    }
+
+    public Network.Connection connect(MirrorAddress mirror, Network.Receiver receiver) {
+        return network.connect(mirror, receiver);
+    }
+
+    public void onFailed(MirrorAddress mirror, String why) {
+        failedAtMicros.put(mirror, scheduler.now());
+        scheduler.later(() -> listener.onMirrorFailed("Leaving the mirror " + mirror + ": " + why));
+    }
+}

@@ -1,0 +1,215 @@
+package org.tallystick.acceptance.promises;
+
+import org.tallystick.ledger.roster.Address;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.ClientProfile;
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import org.tallystick.node.local.ExchangeFolder;
+import java.nio.file.Files;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.FreePorts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import org.tallystick.config.JsonFile;
+import org.tallystick.transport.LinkLimits;
+import java.util.List;
+import org.tallystick.node.local.LocalColdStores;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.transport.LocalIdentity;
+import java.util.Map;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.MemberListener;
+import org.tallystick.client.model.Message;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.faults.NodeInThisJvm;
+import java.util.Objects;
+import org.tallystick.client.model.OutgoingMessage;
+import java.nio.file.Path;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.cold.segment.SegmentName;
+import java.nio.charset.StandardCharsets;
+import org.tallystick.client.model.Start;
+import java.util.stream.Stream;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+import java.net.URI;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.CleanupMode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/** Real nodes with cold history, and {@code tally mirror} on member 0's store. */
+class MirrorTest {
+    private static final int MESSAGES = 600;
+    private static final int MESSAGE_BYTES = 20_000;
+    private static final int PARTITIONS = 3;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    private final Address address = FreePorts.next();
+    private final Address http = FreePorts.next();
+    private final MirrorAddress name = new MirrorAddress(address, "customs", "mirror");
+    private final List<String> failures = new CopyOnWriteArrayList<>();
+
+    @Test
+    void aMirrorServesTheBacklogWithinEachAppsRightsAndADamagedOrDeadOneCostsOnlyTime() throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        LocalColdStores.addTo(files, Map.of("uploadSeconds", 1, "segmentKib", 256));
+        Path store = LocalColdStores.folderOf(files, 0, 0);
+        files.issue(0, "mirror").write(folder.resolve("mirror.profile"), files.rosterFile());
+        configure(store);
+        tally("mirror mirror.json").finish().failedSaying("holds no history of customs");
+
+        try (var nodes = new LocalExchange(files, NodeInThisJvm::new)) {
+            nodes.startAll();
+            try (TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
+                Wait.on(app.createTopic("trade", PARTITIONS));
+                Publisher publisher = app.newPublisher(PublisherOptions.DEFAULT);
+                for (int i = 0; i < MESSAGES; i++) {
+                    byte[] value = ByteBuffer.allocate(MESSAGE_BYTES).putInt(i).array();
+                    Wait.on(publisher.send(OutgoingMessage.of("trade", value).withPartition(i % PARTITIONS)));
+                }
+            }
+            long payloadBytes = (long) MESSAGES * MESSAGE_BYTES;
+            Wait.until(
+                    "it was uploaded",
+                    () -> segmentsIn(store).stream().mapToLong(file -> file.toFile().length()).sum() > payloadBytes);
+
+            configure(LocalColdStores.folderOf(files, 1, 0));
+            tally("mirror mirror.json").finish().failedSaying("holds no history of customs");
+            configure(store);
+            try (var _ = tally("mirror mirror.json").awaitOutput("ready: name it in profiles as " + name)) {
+                tally("mirror mirror.json").finish().failedSaying("cannot listen on " + address);
+                tally("credential issue reader --authority " + files.authorityFile(0) + " --roster " + files.rosterFile()
+                                + " --mirror " + name)
+                        .finish()
+                        .succeeded();
+                ClientProfile reader = ClientProfile.read(folder.resolve("reader.profile"));
+
+                assertReadsAll(reader);
+                assertThat(failures).isEmpty();
+                Wait.until("the metrics were served", () -> sentBytes() > 0.9 * payloadBytes);
+                assertThat(answerTo(reader)).isInstanceOfSatisfying(
+                        ToClient.Fetched.class, fetched -> assertThat(fetched.range()).isNotNull());
+                assertThat(answerTo(files.issue(1, "rival"))).isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
+
+                assertReadsAll(reader.withMirrors(List.of(new MirrorAddress(address, "customs", "another"))));
+                assertThat(failures).singleElement().asString().contains("answered instead of");
+
+                for (Path segment : segmentsIn(store)) {
+                    byte[] bytes = Files.readAllBytes(segment);
+                    bytes[bytes.length / 2] ^= 1;
+                    Files.write(segment, bytes);
+                }
+                assertReadsAll(reader);
+                assertThat(failures).singleElement().asString().contains("damaged, forged or outdated");
+
+                tally("credential revoke reader --profile mirror.profile --authority " + files.authorityFile(0))
+                        .finish()
+                        .succeeded();
+                Wait.until("the revocation held", () -> answerTo(reader) instanceof ToClient.Failed);
+            }
+            assertReadsAll(files.issue(0, "later").withMirrors(List.of(name)));
+            assertThat(failures).singleElement().asString().contains("cannot connect");
+        }
+    }
+
+    private void configure(Path store) {
+        ObjectNode config = JsonFile.newObject()
+                .put("profile", "mirror.profile")
+                .put("listen", address.toString())
+                .put("httpListen", http.toString());
+        config.putObject("cold").put("folder", store.toString());
+        JsonFile.write(folder.resolve("mirror.json"), config);
+    }
+
+    private void assertReadsAll(ClientProfile profile) {
+        failures.clear();
+        var listener = new MemberListener() {
+            @Override
+            public void onLeft(MemberChange change) {}
+
+            @Override
+            public void onMirrorFailed(String why) {
+                failures.add(why);
+            }
+        };
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT.withListener(listener))) {
+            Subscriber subscriber = client.newSubscriber();
+            Wait.on(subscriber.subscribe("trade", Start.beginning()));
+            var read = new ArrayList<Message>();
+            Wait.until("all was read", () -> {
+                for (List<Message> some; !(some = subscriber.poll(Duration.ofMillis(50))).isEmpty(); ) {
+                    read.addAll(some);
+                }
+                return read.size() >= MESSAGES;
+            });
+            assertThat(read)
+                    .map(message -> ByteBuffer.wrap(Objects.requireNonNull(message.value())).getInt())
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, MESSAGES).boxed().toList());
+        }
+    }
+
+    /** The first answer to a request that no library has thought better of. */
+    private ToClient answerTo(ClientProfile app) {
+        var answer = new CompletableFuture<ToClient>();
+        try (var transport = new Transport("asking", 1)) {
+            transport.connect(transport.nextLoop(), LocalIdentity.of(app), name, LinkLimits.CLIENT, new ConnectionHandler() {
+                @Override
+                public void onFrame(Connection connection, ByteBuffer payload) {
+                    ToClient message = ByteReader.decode(payload, ToClient::read);
+                    if (message instanceof ToClient.StandingIs) {
+                        connection.send(new ToNode.Fetch(7, 1, 0, 0, 1));
+                    } else {
+                        answer.complete(message);
+                    }
+                }
+
+                @Override
+                public void onClose(Connection connection, TransportException cause) {
+                    answer.completeExceptionally(cause);
+                }
+            });
+            return Wait.on(answer);
+        }
+    }
+
+    private long sentBytes() {
+        try (InputStream in = URI.create("http://" + http + "/metrics").toURL().openStream()) {
+            String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+            return Long.parseLong(text.replaceAll("(?s).*sent_bytes_total (\\d+).*", "$1"));
+        } catch (IOException notYet) {
+            return 0;
+        }
+    }
+
+    private static List<Path> segmentsIn(Path store) {
+        try (Stream<Path> all = Files.walk(store)) {
+            return all.filter(file -> SegmentName.parse(1, String.valueOf(file.getFileName())).isPresent()).toList();
+        } catch (IOException | UncheckedIOException renamedMeanwhile) {
+            return List.of();
+        }
+    }
+
+    private TallyProcess tally(String arguments) {
+        return TallyProcess.launcher(folder, Map.of(), arguments);
+    }
+}
