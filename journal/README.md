@@ -167,7 +167,10 @@ Read these first.
 | [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Amended by [introducing-new-apps](introducing-new-apps.md) |
 | [introducing-new-apps](introducing-new-apps.md) | A home tells its peers of each new app, so that a crowd's credentials hold up no proposal. | Holds |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
-| [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
+| [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Amended by [reading-a-backlog](reading-a-backlog.md) |
+| [reading-a-backlog](reading-a-backlog.md) | A backlog travels as cold history stores it, and the window grows with the round trip. | Holds |
+| [mirrors](mirrors.md) | Backlogs come from processes without a vote, whose word never counts. | Holds |
+| [refilling-a-store](refilling-a-store.md) | All peers refill a lost store at once, and buckets may be locked. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 | [a-gateway-without-a-disk](a-gateway-without-a-disk.md) | The gateway keeps what Kafka's clients expect of a broker in the exchange. | Amended by [producers-without-a-pool](producers-without-a-pool.md) and [one-gateway-for-an-app](one-gateway-for-an-app.md) |
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |

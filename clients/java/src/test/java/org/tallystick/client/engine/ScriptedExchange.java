@@ -1,5 +1,16 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Address;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tallystick.config.MirrorAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -83,6 +94,11 @@ public final class ScriptedExchange {
     /** The leader puts these ahead of the next slice, in the same batch. */
     public final List<Slice> cuttingIn = new ArrayList<>();
 
+    /** What a client reaches at the address of any mirror. */
+    public Function<Network.Receiver, Network.Connection> mirror = receiver -> {
+        throw new AssertionError("No mirror was named");
+    };
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final List<App> apps = new ArrayList<>();
@@ -112,6 +128,7 @@ public final class ScriptedExchange {
         public final List<Gap> gaps = new ArrayList<>();
         public final List<ProvenOffence> cases = new ArrayList<>();
         public final List<String> keyWaits = new ArrayList<>();
+        public final List<String> mirrorFailures = new ArrayList<>();
         public int member = -1;
         public long wakeAtMicros;
         public long clockErrorMillis;
@@ -122,6 +139,11 @@ public final class ScriptedExchange {
                 @Override
                 public Connection connect(int group, int target, Receiver receiver) {
                     return nodes.get(target).accept(call -> afterOneHop(() -> call.accept(receiver)));
+                }
+
+                @Override
+                public Connection connect(MirrorAddress address, Receiver receiver) {
+                    return mirror.apply(receiver);
                 }
 
                 @Override
@@ -137,6 +159,11 @@ public final class ScriptedExchange {
         @Override
         public void onEvidence(ProvenOffence found) {
             cases.add(found);
+        }
+
+        @Override
+        public void onMirrorFailed(String why) {
+            mirrorFailures.add(why);
         }
 
         @Override
@@ -201,6 +228,15 @@ public final class ScriptedExchange {
         return new App(log.newApp("app-" + apps.size()), options);
     }
 
+    public App appWithMirrors(int count) {
+        Identity plain = log.newApp("app-" + apps.size());
+        List<MirrorAddress> mirrors = IntStream.rangeClosed(1, count)
+                .mapToObj(port -> new MirrorAddress(new Address("mirror", port), log.roster.memberName(3), "mirror"))
+                .toList();
+        return new App(
+                new Identity(log.roster, plain.credential(), plain.keys(), plain.keyring(), mirrors), ClientOptions.DEFAULT);
+    }
+
     /** One that may use encrypted topics. */
     public App appOf(int member, String name, SecretTopics... expected) {
         ClientProfile profile = ClientProfile.issue(log.roster, member, log.authority(member), name);
@@ -224,6 +260,23 @@ public final class ScriptedExchange {
     public App secondProcessOf(App first, ClientOptions options) {
         runFor(5);
         return new App(first.identity, options);
+    }
+
+    /** Returns the new keys, with which nothing is signed yet. */
+    public PrivateKeys retireKeyOf(int member) {
+        Roster roster = latestRoster;
+        NodeEntry old = roster.group(0).node(member);
+        var random = new SplittableRandom(100 + member);
+        PrivateKeys keys = PrivateKeys.generate(random);
+        var holder = new Member(
+                roster.memberName(member), SigningKey.generate(random).verifyingKey());
+        var next = new NodeEntry(keys.publicKeys(), old.peerAddress(), old.clientAddress());
+        var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
+        // Receipts carry the proof, and nothing here checks it.
+        CertifiedRange any = log.of(Catalog.GOVERNANCE_PARTITION).get(0);
+        var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
+        latestRoster = roster.with(new Amendment(change, 1_000 + member, proof));
+        return keys;
     }
 
     public ScriptedNode home() {

@@ -37,6 +37,9 @@ final class MirrorLink implements Network.Receiver {
         /** Of the batches that it had not had. */
         private int newBytes;
 
+        /** The same, but for a first range that begins earlier. A mirror cannot tell how much of that is new. */
+        private int chargedBytes;
+
         private boolean hasEnded;
         /** So many of its ranges came before a quorum last confirmed the roster. */
         private int confirmed;
@@ -87,7 +90,7 @@ final class MirrorLink implements Network.Receiver {
         private boolean add(CertifiedRange range) {
             long next = reachedHeight + 1;
             if (hasEnded
-                    || newBytes >= askedBytes
+                    || chargedBytes >= askedBytes
                     || range.last().height() < next
                     || (newBytes == 0 ? range.first().height() > next : range.first().height() != next)) {
                 return false;
@@ -95,6 +98,7 @@ final class MirrorLink implements Network.Receiver {
             for (Batch batch : range.batches()) {
                 newBytes += batch.height() >= next ? batch.sizeBytes() : 0;
             }
+            chargedBytes += range.first().height() == next ? range.sizeBytes() : 0;
             reachedHeight = range.last().height();
             return ranges.add(range);
         }

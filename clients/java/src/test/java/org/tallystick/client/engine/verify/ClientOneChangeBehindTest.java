@@ -615,17 +615,6 @@ class ClientOneChangeBehindTest {
     }
 
     private void retireKeyOf(int member) {
-        Roster roster = exchange.latestRoster;
-        NodeEntry old = roster.group(0).node(member);
-        var random = new SplittableRandom(100 + member);
-        newKeys.put(member, PrivateKeys.generate(random));
-        var holder = new Member(
-                roster.memberName(member), SigningKey.generate(random).verifyingKey());
-        var next = new NodeEntry(newKeys.get(member).publicKeys(), old.peerAddress(), old.clientAddress());
-        var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
-        // Receipts carry the proof, and nothing here checks it.
-        CertifiedRange any = exchange.log.of(Catalog.GOVERNANCE_PARTITION).get(0);
-        var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
-        exchange.latestRoster = roster.with(new Amendment(change, 1_000 + member, proof));
+        newKeys.put(member, exchange.retireKeyOf(member));
     }
 }

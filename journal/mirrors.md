@@ -1,0 +1,35 @@
+# Mirrors
+
+**The problem.** Only the voting nodes served history, so 2,000 subscribers with 30 GB each had to go through the machines and links that carry live traffic. [Reading a backlog](reading-a-backlog.md) has what that does to the p99.
+
+**The design.** A mirror is an app that reads its member's object store and answers `Fetch`. A subscriber verifies all as usual, so the mirror needs no seal, no disk, no format and no vote. [The guide](../docs/guides/mirrors.md) has its rules.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| Does a mirror unpack and check what it serves? | No. It copies a block's slim batches under a new table of authors, and hashes nothing. | A prototype that unpacked took 2.2 CPU seconds a GB. The subscriber checks anyway. The price is that a rotten object makes an honest mirror look like a liar, which costs a minute. |
+| Where does an answer begin? | At a block, which may be below the height asked for. | To cut a block it would have to hash the batches before the cut. |
+| One range for each request? | Up to 4 MiB in several frames, from one ranged read of each segment. | A block is at most 256 batches. With a store 20 ms away, one partition would get 15 MB/s. Stripes would have to guess where blocks end. |
+| When does a subscriber decide? | Before it subscribes, by the age of its place and one `HeadQuery`. | Deciding at the first large delivery, as stripes do, lets the member send a whole window first. That is all of a small backlog. Going by age alone would cost a listing for every idle partition. |
+| A `Link` and a `Route`? | A small link of its own. | Routes count their links as members. |
+| What stops a mirror that trickles? | An answer must be at least half full, or the partition goes back to the members, and must come within ten seconds. | A trial of the speed, as for stripes, would send a crowd to the members just when the mirrors are busiest. |
+| Retired keys | As at a member's link: a quorum confirms the roster after the range has come. | Refusing such ranges would end the mirrors' use for 30 days at every change of keys. |
+| Its own module? | A package of `node`. The command hands it the governance log through an interface of one method. | `node` may not use the client library, and a module would have had five classes. |
+
+`Cursor.onMirrored` is the only new code behind the client's wall. It is `onDelivered`, except that a contradiction is the mirror's fault and never the reader's divergence.
+
+## In the simulator
+
+With `--mirrors`, half of all connections meet an honest mirror, which runs the real `BucketReader`. The others are down, stall, trickle, flip bits, muddle genuine ranges, or serve all that was ever uploaded before a recovery.
+Any number may lie. The server's sockets, rights and memory are not simulated. `MirrorTest` has the first two on real processes.
+
+SIM
+
+## Measured
+
+MEASURED
+
+## Not built
+
+- A mirror does not serve exports, so an archive that outlives the retention cannot stand behind one yet.
+- It has no shares. One app can keep it busy, and the others then go to the members.
+- It does not read ahead, and a subscriber has one request open for each partition. So a single partition waits for the store and the line once for every 4 MiB.
