@@ -62,7 +62,6 @@ public final class SimulatedNetwork {
         machines.add(machine);
     }
 
-    /** The members' machines in the roster's order, then any twins. */
     /** From now on, apps that start know a {@link SimulatedMirror} of each member. Only that of group 0 is asked. */
     public void openMirrors() {
         hasMirrors = true;
@@ -72,6 +71,7 @@ public final class SimulatedNetwork {
         return hasMirrors;
     }
 
+    /** The members' machines in the roster's order, then any twins. */
     public List<SimulatedMachine> machines() {
         return Collections.unmodifiableList(machines);
     }
