@@ -1,11 +1,14 @@
 package org.tallystick.storage.history;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -35,6 +38,9 @@ public final class HistoryRepair {
     /** A refill asks the store whether its hole goes on after 1, 4 and 16 ranges, and then after each so many. */
     private static final int MOST_RANGES_UNASKED = 64;
 
+    /** Each has a table of publishers. With more partitions under way, the others find theirs in the last block. */
+    private static final int MAX_REFILL_ENDS = 256;
+
     /** @param peersStart the trim point that came with the range, if any */
     public record Copy(CertifiedRange range, @Nullable LogStart peersStart) {}
 
@@ -46,6 +52,9 @@ public final class HistoryRepair {
     }
 
     private final Map<Integer, Refill> refills = new HashMap<>();
+    /** By partition, the state after the last range of a refill. That range may have left the disk again before the next comes. */
+    private final SequencedMap<Integer, BlockStart> refillEnds = new LinkedHashMap<>();
+
     private final BlockLocator blocks;
     private final StoreState storeState;
     private final LocalLog local;
@@ -105,12 +114,23 @@ public final class HistoryRepair {
             taken.values().forEach(this::recall);
             blocks.archive.add(List.copyOf(incoming.values()), JournalSpan.NONE);
             taken.values().forEach(this::recall);
+            incoming.forEach((partition, block) -> noteEnd(block.start(), Objects.requireNonNull(taken.get(partition)).range));
         }
         for (CertifiedRange range : looked) {
             Copy stored = taken.get(range.partition());
             listWhatIsLeft(range, stored != null && stored.range.last().isSameAs(range.last()));
         }
         return List.copyOf(taken.values());
+    }
+
+    private void noteEnd(BlockStart start, CertifiedRange range) {
+        refillEnds.remove(range.partition());
+        if (local.belongsInCold(range.partition(), range.last().height() + 1)) {
+            refillEnds.put(range.partition(), start.after(range.batches()));
+        }
+        if (refillEnds.size() > MAX_REFILL_ENDS) {
+            refillEnds.pollFirstEntry();
+        }
     }
 
     private void recall(Copy copy) {
@@ -236,6 +256,8 @@ public final class HistoryRepair {
                     .map(Block::start)
                     .filter(known -> known.parent().height() == parent)
                     .findFirst()
+                    .or(() -> Optional.ofNullable(refillEnds.get(partition))
+                            .filter(known -> known.parent().isFollowedBy(range.first().header())))
                     .orElse(null);
             if (start == null
                     && peersStart != null
