@@ -80,7 +80,8 @@ final class CredentialCommand {
         Function<AppId, TopicKeyring> keyringOf =
                 id -> lacksPass ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
-            ClientProfile profile = ClientProfile.issue(roster, member, authority, app).withMirrors(mirrors.parse(roster));
+            ClientProfile profile =
+                    ClientProfile.issue(roster, member, authority, app).withMirrors(mirrors.parse(roster));
             profile = profile.withKeyring(
                     keyringOf.apply(profile.credential().app()).expecting(secretTopics.parse(roster, member)));
             new IssuedCredentials(authorityFile)
@@ -122,7 +123,9 @@ final class CredentialCommand {
                 .expecting(secretTopics.parse(roster, credential.app().member()));
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
-        new ClientProfile(roster, keys, credential, app.member(), keyring).withMirrors(mirrors.parse(roster)).write(file, rosterFile, passphrase);
+        new ClientProfile(roster, keys, credential, app.member(), keyring)
+                .withMirrors(mirrors.parse(roster))
+                .write(file, rosterFile, passphrase);
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
     }

@@ -1,16 +1,18 @@
 package org.tallystick.cli;
 
-import java.util.concurrent.Callable;
-import org.tallystick.client.model.ClientOptions;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.node.mirror.Mirror;
 import org.tallystick.node.mirror.MirrorConfig;
-import java.nio.file.Path;
-import org.tallystick.client.TallyClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "mirror", description = "Serve subscribers' backlogs from your member's cold history. Runs in the foreground.")
+@Command(
+        name = "mirror",
+        description = "Serve subscribers' backlogs from your member's cold history. Runs in the foreground.")
 final class MirrorCommand implements Callable<Integer> {
     @Parameters(paramLabel = "CONFIG", description = "The mirror's configuration: see docs/guides/mirrors.md.")
     private Path file = Path.of("");

@@ -22,7 +22,8 @@ final class MirrorOptions {
         List<MirrorAddress> all = mirrors.stream().map(MirrorAddress::parse).toList();
         for (MirrorAddress mirror : all) {
             if (!roster.memberNames().contains(mirror.member())) {
-                throw new CommandException("--mirror " + mirror + " names no member. The members are " + String.join(", ", roster.memberNames()) + ".");
+                throw new CommandException("--mirror " + mirror + " names no member. The members are "
+                        + String.join(", ", roster.memberNames()) + ".");
             }
         }
         return all;

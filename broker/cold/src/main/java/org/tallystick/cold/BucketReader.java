@@ -1,24 +1,24 @@
 package org.tallystick.cold;
 
-import java.util.ArrayList;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.crypto.Digest;
-import java.time.Duration;
-import java.util.HexFormat;
-import java.io.IOException;
-import org.tallystick.ledger.log.Limits;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.tallystick.ledger.codec.MalformedException;
-import org.jspecify.annotations.Nullable;
-import org.tallystick.cold.objects.ObjectStore;
-import java.util.Objects;
-import org.tallystick.cold.segment.SegmentDirectory;
-import org.tallystick.cold.segment.SegmentName;
-import org.tallystick.ledger.wire.SlimFrame;
-import org.tallystick.ledger.wire.ToNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.SlimFrame;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Reads a member's object store for a mirror, which has no seal and no log of its own. So nothing is checked, and hardly anything is
@@ -93,7 +93,8 @@ public final class BucketReader {
                     if (block.last().height() <= reached || bytesLeft <= 0) {
                         continue;
                     } else if (overlaps && !frames.isEmpty()) {
-                        // A segment that was written anew may be cut elsewhere. The subscriber takes an overlap only at the start.
+                        // A segment that was written anew may be cut elsewhere. The subscriber takes an overlap only at
+                        // the start.
                         return frames;
                     }
                     blocks.add(block);
@@ -106,8 +107,8 @@ public final class BucketReader {
                 for (SegmentDirectory.Entry block : blocks) {
                     var body = new ByteReader(bytes);
                     body.skip(block.bodyPosition() - from);
-                    SlimFrame.Copied frame =
-                            SlimFrame.fetched(fetch.id(), block.parent(), directory.authors(), body.part(block.bodyBytes()));
+                    SlimFrame.Copied frame = SlimFrame.fetched(
+                            fetch.id(), block.parent(), directory.authors(), body.part(block.bodyBytes()));
                     if (frame.governanceHeight() > governanceHeight) {
                         return frames;
                     }
@@ -130,10 +131,11 @@ public final class BucketReader {
         List<SegmentName> found = ColdLog.holding(known, height);
         if (found.isEmpty()) {
             String folder = folderOf(group, partition);
-            List<SegmentName> listed = objects.list(folder, folder + SegmentName.justBefore(height), NAMES_AHEAD).stream()
-                    .filter(key -> key.startsWith(folder))
-                    .flatMap(key -> SegmentName.parse(partition, key.substring(folder.length())).stream())
-                    .toList();
+            List<SegmentName> listed =
+                    objects.list(folder, folder + SegmentName.justBefore(height), NAMES_AHEAD).stream()
+                            .filter(key -> key.startsWith(folder))
+                            .flatMap(key -> SegmentName.parse(partition, key.substring(folder.length())).stream())
+                            .toList();
             listings.put(partition, listed);
             found = ColdLog.holding(listed, height);
         }
@@ -150,7 +152,8 @@ public final class BucketReader {
     }
 
     private byte[] part(Place place, int from, int length) throws IOException {
-        MalformedException.require(from >= 0 && length > 0 && length <= 2 * Limits.MAX_FRAME_BYTES, "its directory is damaged");
+        MalformedException.require(
+                from >= 0 && length > 0 && length <= 2 * Limits.MAX_FRAME_BYTES, "its directory is damaged");
         byte[] bytes = objects.get(folderOf(place.group, place.name.partition()) + place.name.text(), from, length)
                 .orElseThrow(() -> new MalformedException("it is missing"));
         MalformedException.require(bytes.length == length, "it is cut short");

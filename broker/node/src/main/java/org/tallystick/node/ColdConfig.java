@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.cold.objects.FolderObjects;

@@ -1,18 +1,18 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.ChainHead;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import java.util.OptionalInt;
 
 /** Who may read what, and which group holds it, by one state of the governance log. A mirror goes by it, as a node does by {@link Permissions}. Thread-safe. */
 public final class ReadRights {

@@ -83,7 +83,8 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     static Identity identityOf(ClientProfile profile) {
-        return new Identity(profile.roster(), profile.credential(), profile.keys(), profile.keyring(), profile.mirrors());
+        return new Identity(
+                profile.roster(), profile.credential(), profile.keys(), profile.keyring(), profile.mirrors());
     }
 
     static ClientOptions homedBy(ClientProfile profile, ClientOptions options) {

@@ -1,11 +1,11 @@
 package org.tallystick.client;
 
-import java.util.Optional;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.engine.DecisionSpread;

@@ -1,11 +1,11 @@
 package org.tallystick.client;
 
-import org.tallystick.config.MirrorAddress;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.client.model.Identity;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;

@@ -36,7 +36,12 @@ public record ClientProfile(
 
     /** One that names no mirrors. */
     public ClientProfile(
-            Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring, RosterMemory rosterMemory) {
+            Roster roster,
+            PrivateKeys keys,
+            Credential credential,
+            int home,
+            TopicKeyring keyring,
+            RosterMemory rosterMemory) {
         this(roster, keys, credential, home, keyring, rosterMemory, List.of());
     }
 

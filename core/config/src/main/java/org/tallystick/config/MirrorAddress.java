@@ -1,8 +1,9 @@
 package org.tallystick.config;
 
-import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Names;
+
 /**
  * Where a mirror listens, and the app as which it must prove itself. Its word never counts, so that only keeps others from learning what is read.
  */

@@ -38,7 +38,7 @@ final class ConnectionSetup {
             IdentityClaim claim = IdentityClaim.decode(TlsKey.claimIn(certificate));
             if (greeting instanceof Greeting.Caller caller
                     && caller.expected() instanceof ExpectedPeer.OfNode called
- && claim.peer().equals(called.node())
+                    && claim.peer().equals(called.node())
                     && claim.isAheadOf(news.roster())) {
                 unchecked = certificate;
             } else {

@@ -2,6 +2,7 @@ package org.tallystick.transport;
 
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.roster.Roster;
+
 /** Whom alone a caller will talk to. */
 sealed interface ExpectedPeer {
     /** @param peer has proved its key */

@@ -1,6 +1,5 @@
 package org.tallystick.transport;
 
-import org.tallystick.config.MirrorAddress;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -44,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;

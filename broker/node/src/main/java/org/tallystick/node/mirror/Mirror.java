@@ -1,33 +1,34 @@
 package org.tallystick.node.mirror;
 
-import org.tallystick.transport.Acceptor;
-import org.tallystick.ledger.roster.Address;
-import org.tallystick.cold.BucketReader;
-import org.tallystick.config.ClientProfile;
-import org.tallystick.config.ConfigException;
-import org.tallystick.transport.Connection;
-import org.tallystick.transport.ConnectionHandler;
-import java.time.Duration;
-import org.tallystick.node.http.HttpPort;
-import org.tallystick.node.http.HttpRoutes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.tallystick.ledger.trust.LatestRoster;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.LocalIdentity;
-import org.tallystick.node.logs.LogLimiter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.cold.BucketReader;
 import org.tallystick.cold.objects.ObjectStore;
-import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.ConfigException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.http.HttpPort;
+import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
-import java.util.concurrent.Semaphore;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.transport.Acceptor;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
+
 /** A running mirror. */
 public final class Mirror implements Acceptor, AutoCloseable {
     static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
@@ -51,7 +52,8 @@ public final class Mirror implements Acceptor, AutoCloseable {
     final LongAdder connections = new LongAdder();
     private final ObjectStore store;
     private final Transport transport;
-    private final Thread follower = Thread.ofPlatform().name("mirror-rights").daemon().unstarted(this::follow);
+    private final Thread follower =
+            Thread.ofPlatform().name("mirror-rights").daemon().unstarted(this::follow);
     private final @Nullable HttpPort http;
 
     /**
@@ -66,12 +68,14 @@ public final class Mirror implements Acceptor, AutoCloseable {
         var rosters = new LatestRoster(profile.rosterMemory().extend(profile.roster()));
         rights = new RightsFollower(governance, rosters, System::nanoTime);
         store = config.store().get();
-        bucket = new BucketReader(store, profile.roster().exchange(), member, Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
+        bucket = new BucketReader(
+                store, profile.roster().exchange(), member, Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
         transport = new Transport("mirror", Runtime.getRuntime().availableProcessors());
         http = config.httpListen() == null ? null : new HttpPort(config.httpListen(), routes());
         try {
             if (!bucket.holdsAnything(profile.roster().groups().size())) {
-                throw new ConfigException("The " + store + " holds no history of " + profile.roster().memberName(member)
+                throw new ConfigException("The " + store + " holds no history of "
+                        + profile.roster().memberName(member)
                         + " in this exchange. A mirror serves the store of the member that issued its profile. Give it the store from"
                         + " that member's node.json, and start it once a node has uploaded something.");
             }
@@ -79,7 +83,10 @@ public final class Mirror implements Acceptor, AutoCloseable {
             if (problem != null) {
                 throw new IOException("The mirror cannot tell who may read what. " + problem);
             }
-            listen(config.listen(), LocalIdentity.ofApp(rosters, profile.credential(), profile.keys().signing()));
+            listen(
+                    config.listen(),
+                    LocalIdentity.ofApp(
+                            rosters, profile.credential(), profile.keys().signing()));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -92,9 +99,11 @@ public final class Mirror implements Acceptor, AutoCloseable {
 
     private void listen(Address address, LocalIdentity self) {
         try {
-            transport.listen(new InetSocketAddress(address.host(), address.port()), self, LIMITS, MAX_CONNECTIONS, this);
+            transport.listen(
+                    new InetSocketAddress(address.host(), address.port()), self, LIMITS, MAX_CONNECTIONS, this);
         } catch (IOException e) {
-            throw new ConfigException("The mirror cannot listen on " + address + ": " + e.getMessage() + ". Check \"listen\".", e);
+            throw new ConfigException(
+                    "The mirror cannot listen on " + address + ": " + e.getMessage() + ". Check \"listen\".", e);
         }
     }
 
@@ -138,7 +147,8 @@ public final class Mirror implements Acceptor, AutoCloseable {
     @Override
     public void check(RemoteIdentity peer, int lane) throws TransportException {
         if (!(peer instanceof RemoteIdentity.App)) {
-            throw new TransportException(TransportException.Reason.WRONG_PEER, "this is a mirror, and serves only apps.");
+            throw new TransportException(
+                    TransportException.Reason.WRONG_PEER, "this is a mirror, and serves only apps.");
         }
     }
 
@@ -149,7 +159,11 @@ public final class Mirror implements Acceptor, AutoCloseable {
 
     @Override
     public void onRefused(String remoteAddress, TransportException cause) {
-        LOG.info(LogLimiter.onceAPeriod("mirror " + cause.reason()), "Refused {}: {}", remoteAddress, cause.getMessage());
+        LOG.info(
+                LogLimiter.onceAPeriod("mirror " + cause.reason()),
+                "Refused {}: {}",
+                remoteAddress,
+                cause.getMessage());
     }
 
     @Override

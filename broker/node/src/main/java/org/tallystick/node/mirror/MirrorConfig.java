@@ -1,15 +1,16 @@
 package org.tallystick.node.mirror;
 
-import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.config.ClientProfile;
-import org.tallystick.node.ColdConfig;
-import org.tallystick.config.JsonFile;
-import org.tallystick.config.MirrorAddress;
-import org.jspecify.annotations.Nullable;
-import org.tallystick.cold.objects.ObjectStore;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.JsonFile;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.node.ColdConfig;
+
 /**
  * A mirror's configuration, read and checked.
  *

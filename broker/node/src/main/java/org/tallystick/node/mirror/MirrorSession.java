@@ -1,25 +1,26 @@
 package org.tallystick.node.mirror;
 
-import org.tallystick.ledger.roster.AppId;
-import java.nio.ByteBuffer;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.transport.Connection;
-import org.tallystick.transport.ConnectionHandler;
 import java.io.IOException;
-import org.tallystick.ledger.log.Limits;
+import java.nio.ByteBuffer;
 import java.util.List;
-import org.tallystick.node.logs.LogLimiter;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.serving.NodeDurations;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.QueryError;
-import org.tallystick.serving.ReadRights;
-import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.serving.NodeDurations;
+import org.tallystick.serving.ReadRights;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.WireFrame;
+
 /** One app's connection to a mirror. It answers only {@link ToNode.Fetch}. All but {@link #read} runs on the connection's loop. */
 final class MirrorSession implements ConnectionHandler {
     private final Mirror mirror;
@@ -68,7 +69,8 @@ final class MirrorSession implements ConnectionHandler {
             error = refusal;
         } catch (IOException e) {
             mirror.storeFailures.increment();
-            Mirror.LOG.warn(LogLimiter.onceAPeriod("mirror-store"), "Subscribers are sent to the members. {}", e.getMessage());
+            Mirror.LOG.warn(
+                    LogLimiter.onceAPeriod("mirror-store"), "Subscribers are sent to the members. {}", e.getMessage());
         } finally {
             List<byte[]> found = frames;
             QueryError failure = error;
@@ -106,7 +108,9 @@ final class MirrorSession implements ConnectionHandler {
             // An app that does not read asks for no more, and keeps the memory no longer than an honest one would wait.
             connection.setReading(false);
             long drainsBefore = drains;
-            var _ = connection.loop().schedule(() -> closeUnlessDrainedSince(drainsBefore), NodeDurations.GIVE_UP_MICROS);
+            var _ = connection
+                    .loop()
+                    .schedule(() -> closeUnlessDrainedSince(drainsBefore), NodeDurations.GIVE_UP_MICROS);
         }
     }
 

@@ -1,16 +1,17 @@
 package org.tallystick.node.mirror;
 
-import org.tallystick.ledger.governance.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.time.Duration;
-import java.util.function.Function;
-import org.tallystick.ledger.trust.LatestRoster;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.serving.ReadRights;
+
 /** Keeps a mirror's rights up with the governance log. Thread-safe. */
 public final class RightsFollower {
     /** A mirror that is cut off from the members cannot hear of a revocation, so it serves for no longer than this. */

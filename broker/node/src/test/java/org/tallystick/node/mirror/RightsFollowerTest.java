@@ -1,16 +1,18 @@
 package org.tallystick.node.mirror;
 
-import org.tallystick.ledger.governance.Catalog;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.node.local.Founding;
-import org.tallystick.ledger.trust.LatestRoster;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.tallystick.ledger.roster.Roster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.local.Founding;
+
 class RightsFollowerTest {
     private long nanos;
     private boolean hasQuorum = true;

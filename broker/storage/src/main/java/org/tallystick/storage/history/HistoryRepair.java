@@ -1,12 +1,12 @@
 package org.tallystick.storage.history;
 
-import java.util.LinkedHashMap;
-import java.util.Objects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -114,7 +114,8 @@ public final class HistoryRepair {
             taken.values().forEach(this::recall);
             blocks.archive.add(List.copyOf(incoming.values()), JournalSpan.NONE);
             taken.values().forEach(this::recall);
-            incoming.forEach((partition, block) -> noteEnd(block.start(), Objects.requireNonNull(taken.get(partition)).range));
+            incoming.forEach(
+                    (partition, block) -> noteEnd(block.start(), Objects.requireNonNull(taken.get(partition)).range));
         }
         for (CertifiedRange range : looked) {
             Copy stored = taken.get(range.partition());
@@ -257,7 +258,8 @@ public final class HistoryRepair {
                     .filter(known -> known.parent().height() == parent)
                     .findFirst()
                     .or(() -> Optional.ofNullable(refillEnds.get(partition))
-                            .filter(known -> known.parent().isFollowedBy(range.first().header())))
+                            .filter(known ->
+                                    known.parent().isFollowedBy(range.first().header())))
                     .orElse(null);
             if (start == null
                     && peersStart != null

@@ -8,7 +8,8 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 
 /** Who the client is, and the roster, which is all that it trusts. */
-public record Identity(Roster roster, Credential credential, PrivateKeys keys, TopicKeyring keyring, List<MirrorAddress> mirrors) {
+public record Identity(
+        Roster roster, Credential credential, PrivateKeys keys, TopicKeyring keyring, List<MirrorAddress> mirrors) {
     /** For an app that knows no mirrors. */
     public Identity(Roster roster, Credential credential, PrivateKeys keys, TopicKeyring keyring) {
         this(roster, credential, keys, keyring, List.of());

@@ -1,16 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.roster.Amendment;
-import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.roster.Member;
-import org.tallystick.ledger.roster.NodeEntry;
-import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.ledger.crypto.SigningKey;
-import org.tallystick.ledger.roster.Address;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.tallystick.config.MirrorAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -24,7 +13,9 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
@@ -43,8 +34,11 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.config.TopicKeyring;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
@@ -57,7 +51,13 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.transport.Connection;
 
@@ -234,7 +234,8 @@ public final class ScriptedExchange {
                 .mapToObj(port -> new MirrorAddress(new Address("mirror", port), log.roster.memberName(3), "mirror"))
                 .toList();
         return new App(
-                new Identity(log.roster, plain.credential(), plain.keys(), plain.keyring(), mirrors), ClientOptions.DEFAULT);
+                new Identity(log.roster, plain.credential(), plain.keys(), plain.keyring(), mirrors),
+                ClientOptions.DEFAULT);
     }
 
     /** One that may use encrypted topics. */

@@ -1,59 +1,60 @@
 package org.tallystick.acceptance.promises;
 
-import org.tallystick.ledger.roster.Address;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.config.ClientProfile;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.transport.Connection;
-import org.tallystick.transport.ConnectionHandler;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import org.tallystick.node.local.ExchangeFolder;
-import java.nio.file.Files;
-import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.FreePorts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
-import org.tallystick.config.JsonFile;
-import org.tallystick.transport.LinkLimits;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.node.local.LocalColdStores;
-import org.tallystick.node.local.LocalExchange;
-import org.tallystick.transport.LocalIdentity;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Start;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.JsonFile;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.faults.NodeInThisJvm;
-import java.util.Objects;
-import org.tallystick.client.model.OutgoingMessage;
-import java.nio.file.Path;
-import org.tallystick.client.Publisher;
-import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.QueryError;
-import org.tallystick.cold.segment.SegmentName;
-import java.nio.charset.StandardCharsets;
-import org.tallystick.client.model.Start;
-import java.util.stream.Stream;
-import org.tallystick.client.Subscriber;
-import org.tallystick.client.TallyClient;
-import org.tallystick.acceptance.cli.TallyProcess;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.FreePorts;
+import org.tallystick.node.local.LocalColdStores;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
-import java.net.URI;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.CleanupMode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** Real nodes with cold history, and {@code tally mirror} on member 0's store. */
 class MirrorTest {
@@ -91,15 +92,18 @@ class MirrorTest {
             long payloadBytes = (long) MESSAGES * MESSAGE_BYTES;
             Wait.until(
                     "it was uploaded",
-                    () -> segmentsIn(store).stream().mapToLong(file -> file.toFile().length()).sum() > payloadBytes);
+                    () -> segmentsIn(store).stream()
+                                    .mapToLong(file -> file.toFile().length())
+                                    .sum()
+                            > payloadBytes);
 
             configure(LocalColdStores.folderOf(files, 1, 0));
             tally("mirror mirror.json").finish().failedSaying("holds no history of customs");
             configure(store);
             try (var _ = tally("mirror mirror.json").awaitOutput("ready: name it in profiles as " + name)) {
                 tally("mirror mirror.json").finish().failedSaying("cannot listen on " + address);
-                tally("credential issue reader --authority " + files.authorityFile(0) + " --roster " + files.rosterFile()
-                                + " --mirror " + name)
+                tally("credential issue reader --authority " + files.authorityFile(0) + " --roster "
+                                + files.rosterFile() + " --mirror " + name)
                         .finish()
                         .succeeded();
                 ClientProfile reader = ClientProfile.read(folder.resolve("reader.profile"));
@@ -107,9 +111,12 @@ class MirrorTest {
                 assertReadsAll(reader);
                 assertThat(failures).isEmpty();
                 Wait.until("the metrics were served", () -> sentBytes() > 0.9 * payloadBytes);
-                assertThat(answerTo(reader)).isInstanceOfSatisfying(
-                        ToClient.Fetched.class, fetched -> assertThat(fetched.range()).isNotNull());
-                assertThat(answerTo(files.issue(1, "rival"))).isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
+                assertThat(answerTo(reader))
+                        .isInstanceOfSatisfying(
+                                ToClient.Fetched.class,
+                                fetched -> assertThat(fetched.range()).isNotNull());
+                assertThat(answerTo(files.issue(1, "rival")))
+                        .isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
 
                 assertReadsAll(reader.withMirrors(List.of(new MirrorAddress(address, "customs", "another"))));
                 assertThat(failures).singleElement().asString().contains("answered instead of");
@@ -163,8 +170,10 @@ class MirrorTest {
                 return read.size() >= MESSAGES;
             });
             assertThat(read)
-                    .map(message -> ByteBuffer.wrap(Objects.requireNonNull(message.value())).getInt())
-                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, MESSAGES).boxed().toList());
+                    .map(message -> ByteBuffer.wrap(Objects.requireNonNull(message.value()))
+                            .getInt())
+                    .containsExactlyInAnyOrderElementsOf(
+                            IntStream.range(0, MESSAGES).boxed().toList());
         }
     }
 
@@ -172,22 +181,23 @@ class MirrorTest {
     private ToClient answerTo(ClientProfile app) {
         var answer = new CompletableFuture<ToClient>();
         try (var transport = new Transport("asking", 1)) {
-            transport.connect(transport.nextLoop(), LocalIdentity.of(app), name, LinkLimits.CLIENT, new ConnectionHandler() {
-                @Override
-                public void onFrame(Connection connection, ByteBuffer payload) {
-                    ToClient message = ByteReader.decode(payload, ToClient::read);
-                    if (message instanceof ToClient.StandingIs) {
-                        connection.send(new ToNode.Fetch(7, 1, 0, 0, 1));
-                    } else {
-                        answer.complete(message);
-                    }
-                }
+            transport.connect(
+                    transport.nextLoop(), LocalIdentity.of(app), name, LinkLimits.CLIENT, new ConnectionHandler() {
+                        @Override
+                        public void onFrame(Connection connection, ByteBuffer payload) {
+                            ToClient message = ByteReader.decode(payload, ToClient::read);
+                            if (message instanceof ToClient.StandingIs) {
+                                connection.send(new ToNode.Fetch(7, 1, 0, 0, 1));
+                            } else {
+                                answer.complete(message);
+                            }
+                        }
 
-                @Override
-                public void onClose(Connection connection, TransportException cause) {
-                    answer.completeExceptionally(cause);
-                }
-            });
+                        @Override
+                        public void onClose(Connection connection, TransportException cause) {
+                            answer.completeExceptionally(cause);
+                        }
+                    });
             return Wait.on(answer);
         }
     }
@@ -203,7 +213,9 @@ class MirrorTest {
 
     private static List<Path> segmentsIn(Path store) {
         try (Stream<Path> all = Files.walk(store)) {
-            return all.filter(file -> SegmentName.parse(1, String.valueOf(file.getFileName())).isPresent()).toList();
+            return all.filter(file -> SegmentName.parse(1, String.valueOf(file.getFileName()))
+                            .isPresent())
+                    .toList();
         } catch (IOException | UncheckedIOException renamedMeanwhile) {
             return List.of();
         }

@@ -54,7 +54,10 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
             description = "Returning subscribers and mirrors get only idle cores, as if they ran elsewhere.")
     private boolean returningYield;
 
-    @Option(names = "--mirrors", paramLabel = "N", description = "With --cold: each member runs so many mirrors, which the subscribers know.")
+    @Option(
+            names = "--mirrors",
+            paramLabel = "N",
+            description = "With --cold: each member runs so many mirrors, which the subscribers know.")
     private int mirrors;
 
     @Option(

@@ -1,19 +1,17 @@
 package org.tallystick.bench.run;
 
-import org.tallystick.bench.broker.tallystick.BenchMirrors;
-import java.util.Collection;
-import org.tallystick.node.local.ExchangeFolder;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.tallystick.bench.machine.ProcessUsage;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.LoadStatus;
@@ -21,9 +19,11 @@ import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
 import org.tallystick.bench.machine.MachineSize;
+import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.report.Formats;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.InheritedCache;
 import org.tallystick.node.local.LaunchOptions;
 
@@ -52,10 +52,12 @@ final class LocalRun {
 
     LocalRun(Plan plan, RunWorkspace workspace, boolean returningYield, int mirrorsPerMember) {
         if (mirrorsPerMember < 0 || (mirrorsPerMember > 0 && plan.cold().isEmpty())) {
-            throw new IllegalArgumentException("--mirrors takes a number from 0 on, and needs cold history, such as --cold uploadSeconds=5.");
+            throw new IllegalArgumentException(
+                    "--mirrors takes a number from 0 on, and needs cold history, such as --cold uploadSeconds=5.");
         }
         if (mirrorsPerMember > 0 && plan.groups() > 1 && !plan.cold().containsKey("endpoint")) {
-            throw new IllegalArgumentException("With several groups, --mirrors needs a bucket that a member's nodes share.");
+            throw new IllegalArgumentException(
+                    "With several groups, --mirrors needs a bucket that a member's nodes share.");
         }
         this.mirrorsPerMember = mirrorsPerMember;
         this.returningYield = returningYield;
@@ -92,7 +94,11 @@ final class LocalRun {
                 System.out.printf(
                         "%d mirrors sent %.0f MB, and used %.1f CPU s.%n",
                         mirrors.size(),
-                        mirrors.keySet().stream().mapToLong(file -> BenchMirrors.sentBytes(file).orElse(0)).sum() / 1e6,
+                        mirrors.keySet().stream()
+                                        .mapToLong(file ->
+                                                BenchMirrors.sentBytes(file).orElse(0))
+                                        .sum()
+                                / 1e6,
                         cpuSecondsOf(mirrors.values()) - cpuBefore);
             }
             if (!plan.readBackFrom().isEmpty()) {
@@ -114,17 +120,28 @@ final class LocalRun {
             options.addAll(MachineSize.optionsForShareOf(2));
             workspace.startsYielding = returningYield;
             for (Path file : BenchMirrors.prepare(ExchangeFolder.open(folder.exchange()), mirrorsPerMember)) {
-                started.add(workspace.start("mirror-" + mirrors.size(), options, List.of(), "mirror", "--config", file.toAbsolutePath().toString()));
+                started.add(workspace.start(
+                        "mirror-" + mirrors.size(),
+                        options,
+                        List.of(),
+                        "mirror",
+                        "--config",
+                        file.toAbsolutePath().toString()));
                 mirrors.put(file, started.getLast());
             }
-            await("the mirrors", () -> mirrors.keySet().stream().allMatch(file -> BenchMirrors.sentBytes(file).isPresent()));
+            await(
+                    "the mirrors",
+                    () -> mirrors.keySet().stream()
+                            .allMatch(file -> BenchMirrors.sentBytes(file).isPresent()));
         }
         return mirrors;
     }
 
     private static double cpuSecondsOf(Collection<RunWorkspace.Child> children) {
         return children.stream()
-                .flatMap(child -> Stream.concat(Stream.of(child.tied().process().toHandle()), child.tied().process().descendants()))
+                .flatMap(child -> Stream.concat(
+                        Stream.of(child.tied().process().toHandle()),
+                        child.tied().process().descendants()))
                 .flatMap(process -> ProcessUsage.of(process.pid()).stream())
                 .mapToDouble(ProcessUsage::cpuSeconds)
                 .sum();

@@ -1,6 +1,5 @@
 package org.tallystick.bench.run;
 
-import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.broker.BenchTarget;
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;

@@ -1,9 +1,5 @@
 package org.tallystick.simulator.app;
 
-import org.tallystick.client.model.MemberListener;
-import org.tallystick.simulator.world.Milestone;
-import org.tallystick.config.MirrorAddress;
-import org.tallystick.simulator.machine.SimulatedMirror;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +17,8 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.MemberListener;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.Roster;
@@ -32,7 +30,9 @@ import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.machine.LoopTimer;
 import org.tallystick.simulator.machine.SimulatedClock;
 import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.machine.SimulatedMirror;
 import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
@@ -83,7 +83,7 @@ public final class AppProcess {
                         context.checker().apps().secrets().isInUse()
                                 ? context.founders().keyringOf(app)
                                 : TopicKeyring.EMPTY,
- context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster) : List.of()),
+                        context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster) : List.of()),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)
                         .withListener(new MemberListener() {

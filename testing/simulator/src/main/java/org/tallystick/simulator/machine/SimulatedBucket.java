@@ -175,7 +175,10 @@ public final class SimulatedBucket implements ObjectStore {
     void copyTo(SimulatedBucket other, boolean isNostalgic) {
         (isNostalgic ? everPut : objects).forEach((key, bytes) -> {
             String name = key.substring(key.lastIndexOf('/') + 1);
-            if (!isNostalgic || SegmentName.parse(0, name).filter(parsed -> parsed.recovery() == 0).isPresent()) {
+            if (!isNostalgic
+                    || SegmentName.parse(0, name)
+                            .filter(parsed -> parsed.recovery() == 0)
+                            .isPresent()) {
                 other.keep(key, bytes);
             }
         });

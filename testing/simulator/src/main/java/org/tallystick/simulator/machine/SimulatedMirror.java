@@ -1,26 +1,27 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.ledger.roster.Address;
-import java.util.ArrayList;
-import org.tallystick.cold.BucketReader;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.cold.ColdSettings;
-import org.tallystick.faults.lies.Dice;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.simulator.world.Milestone;
-import org.tallystick.config.MirrorAddress;
+import java.util.stream.IntStream;
 import org.tallystick.client.engine.route.Network;
+import org.tallystick.cold.BucketReader;
+import org.tallystick.cold.ColdSettings;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.TraceFormat;
-import java.io.UncheckedIOException;
 import org.tallystick.simulator.world.World;
+
 /** An app's connection to a mirror of one member's object stores. Nobody vouches for a mirror, so each connection may meet one that misbehaves. */
 public final class SimulatedMirror implements Network.Connection {
     private enum Manner {
@@ -64,7 +65,8 @@ public final class SimulatedMirror implements Network.Connection {
 
     public static List<MirrorAddress> allOf(Roster roster) {
         return IntStream.range(0, roster.members().size())
-                .mapToObj(member -> new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"))
+                .mapToObj(member ->
+                        new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"))
                 .toList();
     }
 
@@ -86,7 +88,9 @@ public final class SimulatedMirror implements Network.Connection {
         }
         frames.forEach(frame -> say(frame, 0));
         if (manner != Manner.STALLING) {
-            say(new ToClient.Fetched(fetch.id(), fetch.partition(), null).encode(), manner == Manner.TRICKLING ? 9 * World.SECOND : 0);
+            say(
+                    new ToClient.Fetched(fetch.id(), fetch.partition(), null).encode(),
+                    manner == Manner.TRICKLING ? 9 * World.SECOND : 0);
         }
     }
 
@@ -95,7 +99,8 @@ public final class SimulatedMirror implements Network.Connection {
         switch (manner) {
             case TRICKLING -> frames.subList(1, frames.size()).clear();
             case STALLING -> frames.subList(at, frames.size()).clear();
-            case ALTERING -> frames.get(at)[dice.nextInt(frames.get(at).length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
+            case ALTERING ->
+                frames.get(at)[dice.nextInt(frames.get(at).length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
             case MUDDLING -> {
                 byte[] moved = dice.nextBoolean() ? frames.remove(at) : frames.get(at);
                 if (dice.nextBoolean()) {
@@ -117,7 +122,8 @@ public final class SimulatedMirror implements Network.Connection {
                 }
             }
             try {
-                List<byte[]> frames = new BucketReader(store, context.founders().roster().exchange(), member, 1L << 40, () -> 0)
+                List<byte[]> frames = new BucketReader(
+                                store, context.founders().roster().exchange(), member, 1L << 40, () -> 0)
                         .answer(fetch, group, Long.MAX_VALUE);
                 if (!frames.isEmpty()) {
                     return frames;
@@ -149,7 +155,8 @@ public final class SimulatedMirror implements Network.Connection {
     }
 
     private void down(long delayMicros, Runnable arrival) {
-        downMicros = Math.max(downMicros, world.nowMicros() + delayMicros + context.network().drawLatencyMicros());
+        downMicros = Math.max(
+                downMicros, world.nowMicros() + delayMicros + context.network().drawLatencyMicros());
         world.after(downMicros - world.nowMicros(), () -> {
             if (!isClosed) {
                 arrival.run();

@@ -1,12 +1,13 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.config.MirrorAddress;
-import org.tallystick.client.engine.time.Scheduler;
-import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 
 /** The mirrors that a client knows, and which of them it is leaving alone. They are no members, so no {@link Route} counts them. */
 public final class Mirrors {
@@ -31,12 +32,14 @@ public final class Mirrors {
             return false;
         }
         failedAtMicros.values().removeIf(micros -> scheduler.now() - micros >= MEMORY_MICROS);
-        return failedAtMicros.size() < FAILURES_OF_ALL && !failedAtMicros.keySet().containsAll(all);
+        return failedAtMicros.size() < FAILURES_OF_ALL
+                && !failedAtMicros.keySet().containsAll(all);
     }
 
     /** At random, which spreads a crowd over them. Call it only if some {@link #areAvailable}. */
     public MirrorAddress choose() {
-        List<MirrorAddress> well = all.stream().filter(one -> !failedAtMicros.containsKey(one)).toList();
+        List<MirrorAddress> well =
+                all.stream().filter(one -> !failedAtMicros.containsKey(one)).toList();
         return well.get(scheduler.random().nextInt(well.size()));
     }
 

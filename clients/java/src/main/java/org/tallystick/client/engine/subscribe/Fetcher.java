@@ -506,7 +506,8 @@ final class Fetcher implements RouteUser {
 
     /** The standing of the member in use marks the messages, since a mirror has none. Its bytes are no excuse for that member. */
     void takeMirrored(Assignment assignment, CertifiedRange range, int mirrorsMember) throws InvalidProofException {
-        var source = new Message.Source(mirrorsMember, link == null || link.source().possiblyStale());
+        var source =
+                new Message.Source(mirrorsMember, link == null || link.source().possiblyStale());
         MessageIterator wanted = assignment.cursor.onMirrored(range, source);
         if (wanted != null) {
             subscriber.enqueue(assignment, wanted);

@@ -1,23 +1,24 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayDeque;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.proof.CertifiedRange;
 import java.util.Deque;
-import org.tallystick.ledger.log.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.config.MirrorAddress;
-import org.tallystick.client.engine.route.Network;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.client.engine.verify.TrustedRoster;
-import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 /** One connection to a mirror. It holds the ranges that have come, unverified, and bounds their size and the time that they take. */
 final class MirrorLink implements Network.Receiver {
@@ -92,7 +93,9 @@ final class MirrorLink implements Network.Receiver {
             if (hasEnded
                     || chargedBytes >= askedBytes
                     || range.last().height() < next
-                    || (newBytes == 0 ? range.first().height() > next : range.first().height() != next)) {
+                    || (newBytes == 0
+                            ? range.first().height() > next
+                            : range.first().height() != next)) {
                 return false;
             }
             for (Batch batch : range.batches()) {
@@ -147,14 +150,17 @@ final class MirrorLink implements Network.Receiver {
     }
 
     int askedBytes() {
-        return requests.values().stream().mapToInt(request -> request.askedBytes).sum();
+        return requests.values().stream()
+                .mapToInt(request -> request.askedBytes)
+                .sum();
     }
 
     void ask(Assignment assignment, int bytes) {
         long id = route.nextId();
         var request = new Request(assignment, bytes);
         requests.put(id, request);
-        connection.send(new ToNode.Fetch(id, assignment.cursor.partition, request.reachedHeight, request.reachedHeight, bytes));
+        connection.send(
+                new ToNode.Fetch(id, assignment.cursor.partition, request.reachedHeight, request.reachedHeight, bytes));
         deadline.setIn(TIMEOUT_MICROS);
     }
 

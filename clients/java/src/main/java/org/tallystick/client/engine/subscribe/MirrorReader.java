@@ -1,26 +1,27 @@
 package org.tallystick.client.engine.subscribe;
 
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.Iterator;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.client.engine.route.Link;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.client.engine.route.Mirrors;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.client.engine.time.Scheduler;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.Mirrors;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.client.engine.verify.TrustedRoster;
-import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 /**
  * Takes the backlog of all of a fetcher's partitions that are far behind from one mirror, by turns. None of them is subscribed to
@@ -61,7 +62,9 @@ final class MirrorReader {
     }
 
     private boolean isBeyondDoubt(Assignment assignment) {
-        return fetcher.recoveryCheck.known.isSure() && !assignment.isTopicUnconfirmed && !assignment.unconfirmed.exist();
+        return fetcher.recoveryCheck.known.isSure()
+                && !assignment.isTopicUnconfirmed
+                && !assignment.unconfirmed.exist();
     }
 
     boolean reads(Assignment assignment) {
@@ -73,7 +76,8 @@ final class MirrorReader {
         some.forEach(assignment -> ends.put(assignment, null));
         // A member that does not answer must not keep the standbys from judging it.
         scheduler.alarm(() -> onHeads(some, List.of())).setIn(SLOW_RETRY_MICROS);
-        List<Integer> partitions = some.stream().map(one -> one.cursor.partition).toList();
+        List<Integer> partitions =
+                some.stream().map(one -> one.cursor.partition).toList();
         member.ask(
                 id -> new ToNode.HeadQuery(id, partitions),
                 answer -> onHeads(some, answer instanceof ToClient.Heads heads ? heads.heights() : List.of()));
@@ -161,7 +165,8 @@ final class MirrorReader {
             close();
             return;
         }
-        int bytes = Math.max(MirrorLink.LEAST_BYTES, Math.min(MirrorLink.MOST_BYTES, WINDOW_BYTES / Math.max(1, ends.size())));
+        int bytes = Math.max(
+                MirrorLink.LEAST_BYTES, Math.min(MirrorLink.MOST_BYTES, WINDOW_BYTES / Math.max(1, ends.size())));
         for (Iterator<Assignment> next = waiting.iterator();
                 next.hasNext() && open.isReady() && open.askedBytes() + bytes <= WINDOW_BYTES; ) {
             open.ask(next.next(), bytes);
@@ -171,7 +176,9 @@ final class MirrorReader {
 
     private void fail(MirrorLink open, String why) {
         mirrors.onFailed(open.mirror, why);
-        open.requests().stream().filter(request -> !request.isWithdrawn).forEach(request -> waiting.add(request.assignment));
+        open.requests().stream()
+                .filter(request -> !request.isWithdrawn)
+                .forEach(request -> waiting.add(request.assignment));
         close();
         proceed();
     }

@@ -284,7 +284,9 @@ public final class Cursor {
             throws InvalidProofException {
         long behind = height + 1 - range.first().height();
         InvalidProofException.check(
-                range.partition() == partition && behind >= 0 && behind < range.batches().size(),
+                range.partition() == partition
+                        && behind >= 0
+                        && behind < range.batches().size(),
                 "the batches do not hold the one that was asked for");
         var rest = new CertifiedRange(
                 range.batches().subList((int) behind, range.batches().size()), range.certificate());

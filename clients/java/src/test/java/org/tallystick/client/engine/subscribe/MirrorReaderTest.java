@@ -1,32 +1,33 @@
 package org.tallystick.client.engine.subscribe;
 
-import org.tallystick.client.engine.ScriptedNode;
-import java.util.ArrayList;
-import org.tallystick.ledger.log.Batch;
-import org.junit.jupiter.api.BeforeEach;
-import org.tallystick.ledger.proof.CertifiedRange;
-import java.util.HashMap;
-import org.tallystick.ledger.log.Limits;
-import java.util.List;
-import java.util.Map;
-import org.tallystick.client.model.Message;
-import org.tallystick.client.engine.route.Network;
-import java.util.Objects;
-import org.tallystick.client.model.Position;
-import org.tallystick.client.engine.ScriptedExchange;
-import org.tallystick.ledger.wire.Standing;
-import org.tallystick.client.model.Start;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.route.Network;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** Two partitions have a backlog, and the app knows five mirrors, which all behave alike. */
 class MirrorReaderTest {
@@ -92,7 +93,9 @@ class MirrorReaderTest {
             assertThat(app.messages)
                     .filteredOn(message -> message.partition() == partition)
                     .map(Message::chainHash)
-                    .isEqualTo(exchange.log.of(FIRST_ID + index).stream().map(range -> range.last().hash()).toList());
+                    .isEqualTo(exchange.log.of(FIRST_ID + index).stream()
+                            .map(range -> range.last().hash())
+                            .toList());
         }
         assertThat(app.errors).isEmpty();
         assertThat(app.changes).isEmpty();
@@ -101,7 +104,9 @@ class MirrorReaderTest {
     }
 
     private long fromMirrors() {
-        return app.messages.stream().filter(message -> message.sourceMember() == 3).count();
+        return app.messages.stream()
+                .filter(message -> message.sourceMember() == 3)
+                .count();
     }
 
     @Test
@@ -122,10 +127,13 @@ class MirrorReaderTest {
                 return answers;
             }
             var both = new CertifiedRange(
-                    List.of(log.get(height - 2).first(), log.get(height - 1).first()), log.get(height - 1).certificate());
+                    List.of(log.get(height - 2).first(), log.get(height - 1).first()),
+                    log.get(height - 1).certificate());
             var more = new ArrayList<>(answers);
             more.set(0, new ToClient.Fetched(first.id(), first.partition(), both));
-            more.add(more.size() - 1, new ToClient.Fetched(first.id(), first.partition(), log.get(height + answers.size() - 2)));
+            more.add(
+                    more.size() - 1,
+                    new ToClient.Fetched(first.id(), first.partition(), log.get(height + answers.size() - 2)));
             return more;
         };
 
@@ -164,7 +172,16 @@ class MirrorReaderTest {
     void aRangeWithTooFewSignaturesIsNotDelivered() {
         var forged = new ArrayList<>(exchange.log.of(FIRST_ID).subList(0, 5));
         forged.add(exchange.log.certify(
-                Batch.after(forged.get(4).last().head(), 0, 0, 0, 0, List.of(exchange.sliceOf(FIRST_ID, List.of(new byte[1])))), 0, 0, 4));
+                Batch.after(
+                        forged.get(4).last().head(),
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of(exchange.sliceOf(FIRST_ID, List.of(new byte[1])))),
+                0,
+                0,
+                4));
         held.put(FIRST_ID, forged);
 
         readAll();
@@ -193,7 +210,16 @@ class MirrorReaderTest {
         Position saved = app.messages.get(0).positionAfter();
         var rival = new ArrayList<>(exchange.log.of(FIRST_ID).subList(0, 2));
         rival.add(exchange.log.certify(
-                Batch.after(rival.get(1).last().head(), 0, 0, 0, 0, List.of(exchange.sliceOf(FIRST_ID, List.of(new byte[1])))), 0, 0, 5));
+                Batch.after(
+                        rival.get(1).last().head(),
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of(exchange.sliceOf(FIRST_ID, List.of(new byte[1])))),
+                0,
+                0,
+                5));
         held.put(FIRST_ID, rival);
         app.messages.clear();
 

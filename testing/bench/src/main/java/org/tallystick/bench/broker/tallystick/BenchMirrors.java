@@ -1,27 +1,27 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.config.ConfigException;
-import org.tallystick.node.local.ExchangeFolder;
-import java.nio.file.Files;
-import org.tallystick.node.local.FreePorts;
-import java.io.IOException;
-import java.io.InputStream;
-import org.tallystick.config.JsonFile;
-import java.util.List;
-import org.tallystick.node.mirror.Mirror;
-import org.tallystick.config.MirrorAddress;
-import org.tallystick.node.mirror.MirrorConfig;
-import java.util.Objects;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.tallystick.client.TallyClient;
-import java.net.URI;
-import java.net.Proxy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.ConfigException;
+import org.tallystick.config.JsonFile;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.FreePorts;
+import org.tallystick.node.mirror.Mirror;
+import org.tallystick.node.mirror.MirrorConfig;
 
 /** The mirrors of a run on one machine. Their files lie in the exchange's folder, where the clients find them. */
 public final class BenchMirrors {
@@ -45,9 +45,16 @@ public final class BenchMirrors {
                         .put("listen", FreePorts.next().toString())
                         .put("httpListen", FreePorts.next().toString());
                 ObjectNode store = config.putObject("cold");
-                Stream.of("endpoint", "region", "bucket").filter(cold::has).forEach(name -> store.set(name, cold.get(name)));
-                Stream.of("folder", "credentials").filter(cold::has).forEach(name ->
-                        store.put(name, node.resolveSibling(cold.get(name).asText()).toAbsolutePath().toString()));
+                Stream.of("endpoint", "region", "bucket")
+                        .filter(cold::has)
+                        .forEach(name -> store.set(name, cold.get(name)));
+                Stream.of("folder", "credentials")
+                        .filter(cold::has)
+                        .forEach(name -> store.put(
+                                name,
+                                node.resolveSibling(cold.get(name).asText())
+                                        .toAbsolutePath()
+                                        .toString()));
                 JsonFile.write(folder.resolve(member + "-" + copy + SUFFIX), config);
             }
         }
@@ -55,12 +62,19 @@ public final class BenchMirrors {
     }
 
     private static List<Path> filesOf(ExchangeFolder exchange) {
-        String[] names = Objects.requireNonNullElse(exchange.path().resolve(FOLDER).toFile().list(), new String[0]);
-        return Stream.of(names).filter(name -> name.endsWith(SUFFIX)).sorted().map(exchange.path().resolve(FOLDER)::resolve).toList();
+        String[] names = Objects.requireNonNullElse(
+                exchange.path().resolve(FOLDER).toFile().list(), new String[0]);
+        return Stream.of(names)
+                .filter(name -> name.endsWith(SUFFIX))
+                .sorted()
+                .map(exchange.path().resolve(FOLDER)::resolve)
+                .toList();
     }
 
     static List<MirrorAddress> namesIn(ExchangeFolder exchange) {
-        return filesOf(exchange).stream().map(file -> MirrorConfig.read(file).name()).toList();
+        return filesOf(exchange).stream()
+                .map(file -> MirrorConfig.read(file).name())
+                .toList();
     }
 
     /** As {@code tally mirror}, but it waits for the node's first upload. */

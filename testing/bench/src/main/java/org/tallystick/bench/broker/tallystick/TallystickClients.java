@@ -1,6 +1,5 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.config.MirrorAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
@@ -68,7 +68,8 @@ final class TallystickClients implements BenchClients {
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
         return runtime.connect(
-                exchange.issue(identity.home(), identity.name()).withMirrors(mirrors), chosen.withListener(moves.of(identity.name())));
+                exchange.issue(identity.home(), identity.name()).withMirrors(mirrors),
+                chosen.withListener(moves.of(identity.name())));
     }
 
     @Override
