@@ -1,0 +1,38 @@
+# Refilling a store, and the buckets that banks have
+
+**The problem.** A lost object store was refilled at 3.7 MB/s, which the smallest exchange nearly outruns. A bucket with Object Lock took no upload (OUT-20), temporary credentials could not be given,
+and all but five readers made a new connection for each request. Nobody had seen on real processes that a refill cannot fill the disk (STORE-206).
+
+## The refill
+
+Four real nodes hold 0.8 to 2.4 GB in 8 partitions. One has it all in cold history, loses that, and gets an empty bucket in MinIO, behind a relay that holds each request for 30 ms.
+The rate is that of `cold_uploaded_bytes_total`. Each row is one run, on 16 cores and a disk that others were using too.
+
+| Change | MB/s |
+|---|---|
+| None, as measured earlier in the same way | 3.7 |
+| All peers are asked at once, replies share one file and its syncs, and the store is asked whether the hole goes on only after 1, 4, 16 and then every 64 ranges | 12 |
+| No two peers are asked for the same place | 28 |
+REFILL
+*Wrong guess:* that the first change had removed the listings. There was still one for each range. A peer counted as idle as soon as its reply had arrived, so while that waited its places were dealt out again.
+Each duplicate cost a listing, which made the replies wait longer. Stack samples of the thread showed it at once, after the counters had not.
+
+A path from the peers straight to the store was rejected again, as in [cold-history](cold-history.md): it would be a second copy of the rules about lost branches.
+Remembering a hole's end would save the last listings, but a store may show its objects again. Asking at growing intervals fetches at most three times more than was lost.
+
+**What is left.** One thread checks and writes all repairs. A reply has at most 2 MiB, and a peer that reads it from its own distant store makes one request after another. A partition has one range under way.
+Four lanes upload, and each reads back what it has written.
+
+## STORE-206
+
+STORE206
+
+## Buckets
+
+| What | Change | Test |
+|---|---|---|
+| Object Lock | Every upload has `Content-MD5`. The newer checksums were left off, because some servers refuse them. | `UnrulyStoreTest` has AWS's rule, which MinIO lacks. `ColdMinioTest` uses a bucket that locks every version for a day. |
+| Temporary credentials | `sessionToken` in the file that is read for each request. | `ColdMinioTest` gets them from MinIO's own STS. |
+| Kept connections | The JDK's limit of five is raised to 128, by its only setting. Apache's client would have been two more libraries. | `UnrulyStoreTest` counts the connections of 32 readers. |
+
+Nothing was run against AWS itself, and no node ran for long on a locked bucket. There a delete only hides an object, so the reserve that lets a full store expire anything frees no room.
