@@ -395,8 +395,9 @@ final class Fetcher implements RouteUser {
                     NEAR_WINDOW_BYTES + roundTripMicros / Scheduler.MILLIS * WINDOW_BYTES_PER_MILLISECOND,
                     MAX_WINDOW_BYTES);
             boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < QUIET_MICROS + roundTripMicros;
-            windowBytes =
-                    isFast ? (int) Math.min(2L * windowBytes, mostBytes) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+            // Half of it may still be granted, so it falls by no more than that when the round trip turns out shorter.
+            long wantedBytes = isFast ? Math.min(2L * windowBytes, mostBytes) : MIN_WINDOW_BYTES;
+            windowBytes = (int) Math.max(wantedBytes, windowBytes / 2);
             grantedAtMicros = scheduler.now();
             receivedAtGrantBytes = receivedBytes;
             link.grantCreditUpTo(windowBytes);
