@@ -51,6 +51,11 @@ final class MemberNotices implements MemberListener {
     }
 
     @Override
+    public void onMirrorFailed(String why) {
+        System.err.println(why);
+    }
+
+    @Override
     public void onAwaitingKey(String why) {
         System.err.println(why);
     }
