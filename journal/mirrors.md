@@ -22,11 +22,20 @@
 With `--mirrors`, half of all connections meet an honest mirror, which runs the real `BucketReader`. The others are down, stall, trickle, flip bits, muddle genuine ranges, or serve all that was ever uploaded before a recovery.
 Any number may lie. The server's sockets, rights and memory are not simulated. `MirrorTest` has the first two on real processes.
 
-SIM
+| Seeds | Answers by honest mirrors; by others | Ranges of a lost branch | Failed |
+|---|---|---|---|
+| 1 to 60, `--mirrors` | 445; 156 | 0 | none |
+| 101 to 180, with `--losses` | 601; 329 | 17 | none |
+| 201 to 330, with `--mixed` | 1,003; 483 | 2 | 294 |
+
+Seed 294 fenced a publisher by the members' clocks, which looks like CLIENT-611. It was not traced, and publishers use no mirror.
+
+*A bug that the simulator could not find.* A mirror does not count a first block that begins early, and the client counted its new part, so it would have left an honest mirror for sending too much.
+The simulator's blocks never fill a request. It was found by reading, and `MirrorReaderTest` has it.
 
 ## Measured
 
-MEASURED
+On overloaded cores, 60 subscribers returned to seven mirrors under the checker, with no violation. Many mirrors missed their five seconds there, and the members served the rest.
 
 ## Not built
 

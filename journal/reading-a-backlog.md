@@ -38,7 +38,8 @@ So 400 MB verified for a CPU second is beyond this machine while a certificate c
 |---|---|---|
 | Ranges travel as cold history stores them | 1.38 bytes for each byte | 1.14 |
 | The window grows with the round trip, and stripes are not used beyond 20 ms | 21 MB/s at 200 ms | 161 MB/s |
-SEEKS
+| A seek looks only at its own partitions | 12,000 seeks in 4.7 and 6.9 s | 2.2 s, on cores that were overloaded |
+
 **The wire.** Cold history already had a form without parents' hashes, roots, heights and repeated credentials, at 1.11. It moved to `ledger` as `SlimBatches`, and a frame is that with its own table of authors.
 A subscriber hashed all of that anyway, to compare it. What is left is mostly the publisher's signature, which the chain covers. A table for the whole connection would save another 0.02, and would make frames depend on each other.
 A general compressor was not tried: the hashes that can be left out are incompressible.
@@ -54,5 +55,3 @@ The relay that adds the distance has no window of its own. On a real path Linux'
 
 **Priority.** The threads that read backlogs run at a niceness of 10. Resting between reads was rejected, since it would slow a return on an idle node.
 The threads for handshakes cost as much in a return, and were left alone: a failover needs them most when the node is busy, and any thread that they start would inherit the priority.
-
-RESULTS

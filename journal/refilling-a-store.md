@@ -13,7 +13,10 @@ The rate is that of `cold_uploaded_bytes_total`. Each row is one run, on 16 core
 | None, as measured earlier in the same way | 3.7 |
 | All peers are asked at once, replies share one file and its syncs, and the store is asked whether the hole goes on only after 1, 4, 16 and then every 64 ranges | 12 |
 | No two peers are asked for the same place | 28 |
-REFILL
+| The state after the last range is remembered, and not read back. This run's disk was an image file, so its gain is not known | 22 |
+
+**The target of 100 MB/s is missed.** In the last run, 13 of 14 samples found the thread at the disk: writing, resting as bulk writes do for the sake of the votes' syncs, or waiting for files to be freed.
+
 *Wrong guess:* that the first change had removed the listings. There was still one for each range. A peer counted as idle as soon as its reply had arrived, so while that waited its places were dealt out again.
 Each duplicate cost a listing, which made the replies wait longer. Stack samples of the thread showed it at once, after the counters had not.
 
@@ -25,7 +28,8 @@ Four lanes upload, and each reads back what it has written.
 
 ## STORE-206
 
-STORE206
+The node had 1,700 MiB free on a volume of its own, and 2.4 GB to refill. With a working bucket its free space never fell below 1,330 MiB in two runs of about a minute, since what it fetched left again.
+With a store that was full after 245 MB, it went on fetching until 830 MiB were free, which is its reserve of 832. It then stopped asking, and was still running half a minute later. No run was followed to the end of the refill.
 
 ## Buckets
 

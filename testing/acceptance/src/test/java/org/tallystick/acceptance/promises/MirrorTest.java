@@ -164,9 +164,10 @@ class MirrorTest {
             Wait.on(subscriber.subscribe("trade", Start.beginning()));
             var read = new ArrayList<Message>();
             Wait.until("all was read", () -> {
-                for (List<Message> some; !(some = subscriber.poll(Duration.ofMillis(50))).isEmpty(); ) {
-                    read.addAll(some);
-                }
+                List<Message> some;
+                do {
+                    some = subscriber.poll(Duration.ofMillis(50));
+                } while (read.addAll(some));
                 return read.size() >= MESSAGES;
             });
             assertThat(read)
