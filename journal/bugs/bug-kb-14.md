@@ -21,4 +21,6 @@ So each view was renewed once, and no leader was replaced. Those runs slowed onl
 
 In the last run three nodes did step down, but that set off no storm, and the rate rose from then on. Its stall is [KB-16](bug-kb-16.md). In no run did leaders keep changing, so the lead is weaker now. None had a recovery.
 
+**Since then** one more way for it to feed itself has gone. When waves stopped, `JointChanges` took the group for idle, and asked for 2,048 changes in each tick. It now [keeps one pace](../fixed-shares-for-recovery.md). Nothing shows that this was the cause.
+
 **No test shows it,** since nothing has repeated it.

@@ -57,6 +57,20 @@ class CatchUpPaceTest {
     }
 
     @Test
+    void aFewBatchesThatItHasKeptAreFetchedWithTheGap() {
+        var queries = new ArrayList<HistoryQuery>();
+        returning.sends = message -> !(message instanceof HistoryQuery query && queries.add(query));
+        for (int i = 100; i < 103; i++) {
+            group.submit(HOME, 0, i, List.of(BULKY), new byte[1]);
+            group.runFor(30 * MILLISECOND);
+        }
+
+        trickle(1_000 * MILLISECOND);
+
+        assertThat(queries).flatMap(HistoryQuery::until).containsOnly(Long.MAX_VALUE);
+    }
+
+    @Test
     void whatIsProposedMeanwhileIsKeptAndTakenUnderOneCertificate() {
         var sent = new ArrayList<PeerMessage>();
         returning.sends = message -> sent.add(message) && !(message instanceof HistoryQuery);

@@ -42,6 +42,9 @@ public final class CatchUp {
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
     private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
 
+    /** Fewer batches are fetched with the gap. A peer has its head's certificate at hand, and must read and hash a bundle for any other. */
+    private static final int LEAST_WORTH_KEEPING = 16;
+
     /** Who is fetching one partition, and who has tried. */
     private static final class Turns {
         long reservedUntil = Clock.NEVER;
@@ -139,7 +142,7 @@ public final class CatchUp {
             for (Partition partition : awaited.partitions()) {
                 // What it has kept behind a gap is taken at the end of this turn, and must not be asked for meanwhile.
                 boolean isJoined =
-                        !peers.isCaughtUp() && !partition.slots().isEmpty() && endOfGap(partition) == Long.MAX_VALUE;
+                        !peers.isCaughtUp() && keptAfter(partition) <= partition.certifiedHeight();
                 Turns turn = turns.of(partition);
                 turn.reservedUntil = Math.min(turn.reservedUntil, env.now() + (isJoined ? 1 : 0));
             }
@@ -277,19 +280,26 @@ public final class CatchUp {
         return asked.size() == source.mostPartitions();
     }
 
-    /** The height after which the replica has kept every proposal with its certificate, as far as those go. MAX_VALUE if it has none. */
     private static long endOfGap(Partition partition) {
-        long end = Long.MAX_VALUE;
+        long height = keptAfter(partition);
+        return height > partition.certifiedHeight() ? height : Long.MAX_VALUE;
+    }
+
+    /** The height after which the replica has kept every proposal with its certificate, as far as those go. MAX_VALUE if they are few. */
+    private static long keptAfter(Partition partition) {
+        long height = Long.MAX_VALUE;
+        int kept = 0;
         for (Slot slot : partition.slots().reversed()) {
             if (slot.isClosed() || !slot.hasCertificate()) {
                 continue;
             }
-            if (end != Long.MAX_VALUE && slot.leaf.height() < end) {
+            if (kept > 0 && slot.leaf.height() < height) {
                 break;
             }
-            end = slot.leaf.height() - 1;
+            height = slot.leaf.height() - 1;
+            kept++;
         }
-        return end > partition.certifiedHeight() ? end : Long.MAX_VALUE;
+        return kept < LEAST_WORTH_KEEPING ? Long.MAX_VALUE : height;
     }
 
     private boolean isDue(Partition partition, Peer.Claim claim, long extraMicros) {

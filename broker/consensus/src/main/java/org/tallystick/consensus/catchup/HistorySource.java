@@ -102,9 +102,11 @@ final class HistorySource {
         boolean isFull = bytes > HistoryServer.REPLY_BYTES / 2;
         mostPartitions = isFull ? Math.min(2 * ranges, HistoryQuery.MAX_PARTITIONS) : HistoryQuery.MAX_PARTITIONS;
         boolean isWorthMore = (isFull || ranges == HistoryQuery.MAX_PARTITIONS) && tookMicros <= promptMicros(peer);
+        // The time that its messages wait here is no distance.
+        long distanceMicros = Math.max(0, peer.roundTripMicros() - peer.proposalWaitMicros(clock.now()));
         // A near peer answers as fast as it can read, and further queries would only hold partitions back from the
         // others.
-        long most = Math.min(1 + peer.roundTripMicros() / (2 * Timings.TICK_MICROS), MAX_AT_ONCE);
+        long most = Math.min(1 + distanceMicros / (2 * Timings.TICK_MICROS), MAX_AT_ONCE);
         atOnce = isWorthMore ? (int) Math.min(atOnce + 1L, most) : 1;
     }
 
