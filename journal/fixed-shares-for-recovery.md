@@ -46,7 +46,7 @@ One member's disk was wiped beside 200 messages a second, with a round trip of 2
 
 | History | Fetched |
 |---|---|
-| 1.4 GB in one partition, in messages of 100 KB | 101 MB a second from the 5th second on, and level 16 s after its start |
+| 1.3 GB in one partition, in messages of 100 KB | 101 MB a second from the 5th second on, and level 16 s after its start |
 
 A range holds 256 batches at most, so one partition with batches of 1 KB would get about 20 MB a second at that distance. That is a calculation.
 

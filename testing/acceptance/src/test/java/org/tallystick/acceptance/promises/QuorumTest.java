@@ -85,9 +85,23 @@ class QuorumTest {
                 load.awaitProgress();
                 recordedExchange.during(recordedExchange.begin(Fault.ISOLATE, 3, 4), load::awaitProgress);
                 recordedExchange.during(recordedExchange.begin(Fault.PAUSE, 5, 6), load::awaitProgress);
+
+                int redials = redialsOfTheLastMember(recordedExchange);
+                recordedExchange.during(
+                        recordedExchange.begin(Fault.ISOLATE, 6),
+                        () -> Wait.until(
+                                "its silent connections were dialled anew",
+                                () -> redialsOfTheLastMember(recordedExchange) > redials));
+                load.awaitProgress();
             }
             recordedExchange.judge();
         }
+    }
+
+    private static int redialsOfTheLastMember(RecordedExchange recordedExchange) {
+        String line = "Lost the connection to "
+                + recordedExchange.exchange.roster().memberName(6) + ": closed by this end";
+        return (int) recordedExchange.exchange.local().node(5).log().lines().filter(said -> said.contains(line)).count();
     }
 
     private static void readAlone(
