@@ -93,4 +93,4 @@ A redial loses what is on its way, so on a narrow line it could keep a large mes
 - **Two liars that say that they vote, and do not,** hide a lack of a quorum while a third member catches up. The halt then lasts as long as that takes within the share. A model that had not written the code found this by reading.
 - **A busy host still changes leaders.** A node whose turns are late steps down, and one that stands still for 80 ms is missed. Both are how a starved or frozen member is left quickly, and no fact tells a busy host from those. Only the pace of the idle partitions is bounded.
 - **A power cut still takes 7 to 8 s.** About 3 s pass before a quorum is current, and the rest is a backlog met by cold code. Nothing here shortens either.
-- **NEW-PROGRESS-9** is the collector's pauses in a bare quorum, and **KB-15's story** is an overload that builds up during the freeze, where its slowest message takes 5.4 s against a limit of 5. Neither lies in catching up.
+- **NEW-PROGRESS-9** is the collector's pauses in a bare quorum, and **KB-15's story** is an overload that builds up during the freeze, and now stays just within its 5 s. Neither lies in catching up.

@@ -1,4 +1,4 @@
-# KB-15: a freeze or a return of two members held messages for up to 16.5 s (open)
+# KB-15: a freeze or a return of two members held messages for up to 16.5 s
 
 **Found by** [runs on separate machines](../waves-on-separate-machines.md#frozen-members), whose hosts were busy.
 
@@ -19,4 +19,7 @@ The slow node spent 0.29 of a core on the returning members' reads.
 **An attempt that failed.** A node stepped down only while a quorum of others was alive and said that it was fit. It stepped down all the same, 0.4 s into the freeze, and the slowest message took 10.4 s.
 A returning node could also fetch nothing from the peer for which a bare quorum waits. That has not been tried.
 
-**Test.** `StarvedNodesTest#noMessageWaitsLongWhileTwoMembersFreezeAndAThirdIsSlow` allows 5 s, and is marked as expected to fail.
+**Test.** `StarvedNodesTest#noMessageWaitsLongWhileTwoMembersFreezeAndAThirdIsSlow` allows 5 s.
+
+**Fix.** The slowest message of the story fell from 10.9 to 6.0 s with [new turns, credits and hedges](../turns-credits-and-first-messages.md), to 5.4 s with [fixed shares](../fixed-shares-for-recovery.md), and under 5 s with the changes that came beside those.
+What is left builds up during the freeze, while the five carry less than is offered. The runs on separate machines were not repeated.

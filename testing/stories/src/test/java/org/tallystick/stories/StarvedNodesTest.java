@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** Stories in which a fault meets nodes that are short of CPU. Only their own targets count, so that no other miss passes for the bug. */
 @Tag("slow")
 class StarvedNodesTest {
     @Test
-    @KnownBug("KB-15")
     void noMessageWaitsLongWhileTwoMembersFreezeAndAThirdIsSlow() {
         meetsItsOwnTargets("bare-quorum");
     }
