@@ -141,8 +141,7 @@ public final class CatchUp {
             source.onAnswered(peer, helped ? replyBytes : 0, reply.ranges().size());
             for (Partition partition : awaited.partitions()) {
                 // What it has kept behind a gap is taken at the end of this turn, and must not be asked for meanwhile.
-                boolean isJoined =
-                        !peers.isCaughtUp() && keptAfter(partition) <= partition.certifiedHeight();
+                boolean isJoined = !peers.isCaughtUp() && keptAfter(partition) <= partition.certifiedHeight();
                 Turns turn = turns.of(partition);
                 turn.reservedUntil = Math.min(turn.reservedUntil, env.now() + (isJoined ? 1 : 0));
             }

@@ -99,9 +99,16 @@ class QuorumTest {
     }
 
     private static int redialsOfTheLastMember(RecordedExchange recordedExchange) {
-        String line = "Lost the connection to "
-                + recordedExchange.exchange.roster().memberName(6) + ": closed by this end";
-        return (int) recordedExchange.exchange.local().node(5).log().lines().filter(said -> said.contains(line)).count();
+        String line =
+                "Lost the connection to " + recordedExchange.exchange.roster().memberName(6) + ": closed by this end";
+        return (int) recordedExchange
+                .exchange
+                .local()
+                .node(5)
+                .log()
+                .lines()
+                .filter(said -> said.contains(line))
+                .count();
     }
 
     private static void readAlone(
