@@ -26,6 +26,29 @@ Handshakes already had a fixed share, which is half of a busy network thread. It
 **Why a tenth.** Let a node fetch F times the live traffic after an absence A. If it fetches each partition up to its head, it is level after A(e^(1/F) − 1), and if only the gap, after A/F. So twice its absence takes an F of 0.91 or 0.5.
 With 15% of four cores, and before the bytes were passed on, a survivor served 37 MB a second with 0.34 of a core, and two nodes were level 7.1 s after an absence of 10 s at 20,000 messages a second. A tenth leaves room above the target.
 
+## Results
+
+These are `tools/fault-run` on a calm machine of 32 cores, pinned and in memory, one run of each build in turn. The old one is `aae6d259a`, which already has [the new turns and credits](turns-credits-and-first-messages.md). No run had a violation or a failed publish, and no log was read back.
+Times are the slowest delivery in ms. "Level" is when the last returning node said for the last time that it was current, so a later stepping down counts too. The changes were not measured one by one.
+
+| | Old | New | Target |
+|---|---|---|---|
+| `return`: the calm p99 | 684 | 63 | |
+| In the freeze; at the return | 1,384; 2,294 | 655; 537 | 300 |
+| Level after, s | 17.7 | 22.9 | 20 |
+| `bare`: in the freeze; at the return | 3,293; 7,766 | 1,540; 7,471 | 600 |
+| The p99 of the whole run; changes of leader | 4,751; 5,293 | 1,712; 3,339 | |
+| Level after, s | 11.5 | 32.5 | 16 |
+| `many`: one frozen; its return | 750; 2,556 | 766; 754 | 2,000 |
+| Two frozen; their return | 15,270; 13,304 | 1,049; 9,896 | 2,000 |
+| Changes of leader | 32,121 | 24,159 | |
+
+The old `return` was unwell before its fault, on a busier host (28 s of waiting against 9), so that pair overstates the gain. With neither half of this work its return took 8,716 ms on a calm host.
+
+- **`bare` gained nothing at the return.** The starved member has no CPU to spare, and its share is of the cores that it should have. The slowest messages began 3 s after the return. Counting wall time would shrink the share there, and is the next thing to try.
+- **In `many`** the p99 stayed under 0.75 s until 4 s after the two had returned, and then the rate halved for 5 s. That was not traced.
+- **Why the nodes were level so late** was not traced either. In `return` the p99 was back near the calm after 4 s.
+
 ## On 16 shared cores
 
 These are single runs of `tools/fault-run return` at 20,000 messages a second, unpinned, with probes and a profiler, on a busy machine. The returning nodes take their CPU from the others there, so the delays say little. They served to find causes.
@@ -47,6 +70,7 @@ One member's disk was wiped beside 200 messages a second, with a round trip of 2
 | History | Fetched |
 |---|---|
 | 1.3 GB in one partition, in messages of 100 KB | 101 MB a second from the 5th second on, and level 16 s after its start |
+| 0.9 GB in 600 partitions, in messages of 4 KB | 116 to 159 MB a second, and level 8 s after its start |
 
 A range holds 256 batches at most, so one partition with batches of 1 KB would get about 20 MB a second at that distance. That is a calculation.
 
@@ -61,6 +85,8 @@ A firewall that forgot its connections halted publishing for 22 to 26 s. Each la
 |---|---|
 | A short `TCP_USER_TIMEOUT` on the lane of the votes, whose end closes the others | Not built. It needs epoll, and a proxy that swallows the bytes acknowledges them. |
 | **The replica's own judgement of silence** | Chosen. It already grows in an overload, and it knows when a peer does not hear this node, which covers a failure in one direction. |
+
+With packets of all 60 open connections among four nodes dropped by `nft`, the slowest message then took **1.4 s**, in one run.
 
 A redial loses what is on its way, so on a narrow line it could keep a large message from ever arriving. Each one therefore doubles the wait for the next.
 
@@ -90,7 +116,7 @@ A redial loses what is on its way, so on a narrow line it could keep a large mes
 
 - **The kept proposals lie in memory,** up to 48 MiB for each leader. That is about 2 s of a group at the peak. What is pushed out widens the gap.
 - **The gap is read by partition,** and not as whole bundles from the journal. With 42,000 partitions most ranges are a batch or two with a certificate.
-- **Two liars that say that they vote, and do not,** hide a lack of a quorum while a third member catches up. The halt then lasts as long as that takes within the share. A model that had not written the code found this by reading.
+- **Two liars that say that they vote, and do not,** hide a lack of a quorum while a third member catches up. The halt then lasts as long as that takes within the share. A model that had not written the code found this by reading, and then ran it at 10,000 a second: the last publisher was served 5 s after the third had woken, and there were 16,536 changes of leader.
 - **A busy host still changes leaders.** A node whose turns are late steps down, and one that stands still for 80 ms is missed. Both are how a starved or frozen member is left quickly, and no fact tells a busy host from those. Only the pace of the idle partitions is bounded.
 - **A power cut still takes 7 to 8 s.** About 3 s pass before a quorum is current, and the rest is a backlog met by cold code. Nothing here shortens either.
-- **NEW-PROGRESS-9** is the collector's pauses in a bare quorum, and **KB-15's story** is an overload that builds up during the freeze, and now stays just within its 5 s. Neither lies in catching up.
+- **[KB-15's story](bugs/bug-kb-15.md)** is an overload that builds up during the freeze. It now stays just within its 5 s.

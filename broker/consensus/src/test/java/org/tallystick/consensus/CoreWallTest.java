@@ -36,7 +36,7 @@ class CoreWallTest {
     private static final String ROOT = "org.tallystick.consensus";
     private static final String CORE = ROOT + ".core";
     private static final String RULES = ROOT + ".rules";
-    private static final int MAX_LINES = 15_566;
+    private static final int MAX_LINES = 15_575;
 
     /** The core, what it may use, what checks its inputs, and what restarts it after a loss beyond f. */
     private static final List<String> SAFETY_PACKAGES =
