@@ -43,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
@@ -179,8 +180,15 @@ public final class Transport implements AutoCloseable {
             int lane,
             LinkLimits limits,
             ConnectionHandler handler) {
-        var greeting = new Greeting.Caller(self.rosters(), node, lane, handler);
+        var greeting = new Greeting.Caller(self.rosters(), new ExpectedPeer.OfNode(node), lane, handler);
         return connect(loop, self.certificate(), address, limits, greeting);
+    }
+
+    /** The same for a mirror, which proves itself as an app. */
+    public Connection connect(
+            Loop loop, LocalIdentity self, MirrorAddress mirror, LinkLimits limits, ConnectionHandler handler) {
+        var greeting = new Greeting.Caller(self.rosters(), new ExpectedPeer.OfMirror(mirror), 0, handler);
+        return connect(loop, self.certificate(), mirror.address(), limits, greeting);
     }
 
     Connection connect(

@@ -13,7 +13,9 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
@@ -32,8 +34,11 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.MirrorAddress;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.config.TopicKeyring;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
@@ -46,7 +51,13 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.transport.Connection;
 
@@ -83,6 +94,11 @@ public final class ScriptedExchange {
     /** The leader puts these ahead of the next slice, in the same batch. */
     public final List<Slice> cuttingIn = new ArrayList<>();
 
+    /** What a client reaches at the address of any mirror. */
+    public Function<Network.Receiver, Network.Connection> mirror = receiver -> {
+        throw new AssertionError("No mirror was named");
+    };
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final List<App> apps = new ArrayList<>();
@@ -112,6 +128,7 @@ public final class ScriptedExchange {
         public final List<Gap> gaps = new ArrayList<>();
         public final List<ProvenOffence> cases = new ArrayList<>();
         public final List<String> keyWaits = new ArrayList<>();
+        public final List<String> mirrorFailures = new ArrayList<>();
         public int member = -1;
         public long wakeAtMicros;
         public long clockErrorMillis;
@@ -122,6 +139,11 @@ public final class ScriptedExchange {
                 @Override
                 public Connection connect(int group, int target, Receiver receiver) {
                     return nodes.get(target).accept(call -> afterOneHop(() -> call.accept(receiver)));
+                }
+
+                @Override
+                public Connection connect(MirrorAddress address, Receiver receiver) {
+                    return mirror.apply(receiver);
                 }
 
                 @Override
@@ -137,6 +159,11 @@ public final class ScriptedExchange {
         @Override
         public void onEvidence(ProvenOffence found) {
             cases.add(found);
+        }
+
+        @Override
+        public void onMirrorFailed(String why) {
+            mirrorFailures.add(why);
         }
 
         @Override
@@ -201,6 +228,16 @@ public final class ScriptedExchange {
         return new App(log.newApp("app-" + apps.size()), options);
     }
 
+    public App appWithMirrors(int count) {
+        Identity plain = log.newApp("app-" + apps.size());
+        List<MirrorAddress> mirrors = IntStream.rangeClosed(1, count)
+                .mapToObj(port -> new MirrorAddress(new Address("mirror", port), log.roster.memberName(3), "mirror"))
+                .toList();
+        return new App(
+                new Identity(log.roster, plain.credential(), plain.keys(), plain.keyring(), mirrors),
+                ClientOptions.DEFAULT);
+    }
+
     /** One that may use encrypted topics. */
     public App appOf(int member, String name, SecretTopics... expected) {
         ClientProfile profile = ClientProfile.issue(log.roster, member, log.authority(member), name);
@@ -224,6 +261,23 @@ public final class ScriptedExchange {
     public App secondProcessOf(App first, ClientOptions options) {
         runFor(5);
         return new App(first.identity, options);
+    }
+
+    /** Returns the new keys, with which nothing is signed yet. */
+    public PrivateKeys retireKeyOf(int member) {
+        Roster roster = latestRoster;
+        NodeEntry old = roster.group(0).node(member);
+        var random = new SplittableRandom(100 + member);
+        PrivateKeys keys = PrivateKeys.generate(random);
+        var holder = new Member(
+                roster.memberName(member), SigningKey.generate(random).verifyingKey());
+        var next = new NodeEntry(keys.publicKeys(), old.peerAddress(), old.clientAddress());
+        var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
+        // Receipts carry the proof, and nothing here checks it.
+        CertifiedRange any = log.of(Catalog.GOVERNANCE_PARTITION).get(0);
+        var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
+        latestRoster = roster.with(new Amendment(change, 1_000 + member, proof));
+        return keys;
     }
 
     public ScriptedNode home() {

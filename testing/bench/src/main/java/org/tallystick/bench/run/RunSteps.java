@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.broker.BenchTarget;
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
@@ -92,6 +93,12 @@ abstract class RunSteps {
         if (!plan.cold().isEmpty()) {
             LocalColdStores.addTo(ExchangeFolder.open(folder.exchange()), plan.cold());
         }
+    }
+
+    @Command(name = "mirror", hidden = true)
+    void mirror(@Mixin Dir dir, @Option(names = "--config", required = true) String name)
+            throws IOException, InterruptedException {
+        BenchMirrors.run(dir.folder().exchange().resolve(name));
     }
 
     @Command(name = "nodes", description = "Runs members on this machine, with their faults, until it is stopped.")

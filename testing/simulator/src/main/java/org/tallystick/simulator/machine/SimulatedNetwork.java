@@ -47,6 +47,7 @@ public final class SimulatedNetwork {
     private final Map<SimulatedMachine, Long> busyUntilMicros = new HashMap<>();
     private final List<BiConsumer<SimulatedMachine, PeerMessage>> taps = new ArrayList<>();
     private boolean hasShapedLinks;
+    private boolean hasMirrors;
     private Conditions conditions = Conditions.FAIR;
     private long latencyMicros = 500;
     private ToLongFunction<PeerMessage> microsToTakeIn = _ -> 0;
@@ -60,6 +61,15 @@ public final class SimulatedNetwork {
 
     void add(SimulatedMachine machine, boolean isTwin) {
         machines.add(isTwin ? machines.size() : machine.member(), machine);
+    }
+
+    /** From now on, apps that start know a {@link SimulatedMirror} of each member. Only that of group 0 is asked. */
+    public void openMirrors() {
+        hasMirrors = true;
+    }
+
+    public boolean hasMirrors() {
+        return hasMirrors;
     }
 
     /** The members' machines in the roster's order, then any twins. */

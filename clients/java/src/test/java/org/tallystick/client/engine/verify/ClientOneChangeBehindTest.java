@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,22 +35,15 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.LeaderSchedule;
-import org.tallystick.ledger.roster.Member;
-import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
@@ -615,17 +607,6 @@ class ClientOneChangeBehindTest {
     }
 
     private void retireKeyOf(int member) {
-        Roster roster = exchange.latestRoster;
-        NodeEntry old = roster.group(0).node(member);
-        var random = new SplittableRandom(100 + member);
-        newKeys.put(member, PrivateKeys.generate(random));
-        var holder = new Member(
-                roster.memberName(member), SigningKey.generate(random).verifyingKey());
-        var next = new NodeEntry(newKeys.get(member).publicKeys(), old.peerAddress(), old.clientAddress());
-        var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
-        // Receipts carry the proof, and nothing here checks it.
-        CertifiedRange any = exchange.log.of(Catalog.GOVERNANCE_PARTITION).get(0);
-        var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
-        exchange.latestRoster = roster.with(new Amendment(change, 1_000 + member, proof));
+        newKeys.put(member, exchange.retireKeyOf(member));
     }
 }
