@@ -79,3 +79,4 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [testing-marks-and-turnout](testing-marks-and-turnout.md) | The fixes of the node, of level 4 and of the console at ffc199268, with three finds, and second checks of changed tests. |
 | [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |
 | [testing-starts-and-leases](testing-starts-and-leases.md) | Where groups go on, and the readers' lease, at 3006891f7, with five finds. |
+| [reading-the-growth](reading-the-growth.md) | A second reader of added seats at a075d88eb, with four finds and no fork. |
