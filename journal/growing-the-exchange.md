@@ -71,7 +71,7 @@ All seven planted bugs fork the log. It has one height, so a certificate of a ge
 
 ## What the simulator and a second look found
 
-Mixed seeds, each with `--resizes`. Every failure is in the table below, but for one by the open CLIENT-611, in a run without a new seat.
+Mixed seeds, each with `--resizes`. Every failure is in the table below, but for one by the open CLIENT-611, in a run without a new seat, and the one under "What is left".
 
 | Code | Seeds | Failed | Seats added | Later liars | Recoveries |
 |---|---|---|---|---|---|
@@ -79,7 +79,10 @@ Mixed seeds, each with `--resizes`. Every failure is in the table below, but for
 | With that client, the candidates and the old quorums, in three steps | 1,200 | 0 | 2,036 | 289 | 887 |
 | After the second look at recoveries | 900 | 3 | 1,463 | 216 | 645 |
 | After the pause was shortened | over 200, cut short | 3 | | | |
-LASTROW
+| After the gate went by the placement | over 200, cut short | 0 | | | |
+| With mirrors | cut short | 1 | | | |
+
+The aim of 2,000 fresh seeds on the final code was not reached.
 
 | Found by | The fault | The cure |
 |---|---|---|
@@ -97,6 +100,9 @@ The first planted bug for the end of a replica got through, since the exception 
 
 ## What is left
 
+- **Seed 8116 with `--resizes` and `--mirrors` fails P6, and is not mended.** A subscriber read without a quorum, as possibly stale. A second seat came, the batch was trimmed, and the subscriber stopped aloud with `UNVERIFIABLE`. It gave no wrong answer. By reading, that is the rule for retired keys in `UnconfirmedReads`.
+- Whether a calm exchange is slower has not been measured.
+- Eight of the new planted bugs have not been run: `replica-goes-on`, `newcomer-awaited`, `enactment-certified-again`, `stored-enactment-unheeded`, `gate-by-creation`, and three of the candidate's.
 - A restart closes and opens the store, and a clean close first archives the journal. So the pause grows with the load, and has not been measured at the peak. To keep the store open across the restart would end that.
 - A hasty second seat halts a partition until a recovery. `tally` refuses it, and the replicas cannot, since group 0 does not know the other groups' partitions.
 - No simulated liar lies to a candidate, a simulated candidate has no cold history, and no simulated group is added after a seat.
