@@ -38,6 +38,15 @@ The hosts differed. The old `pause` waited 30 s for its host's cores against 4 s
 
 Each second's p99 in the new `pause`, from 24 s on, with freezes from 26 to 30 and from 38 to 42: 46 54 174 44 49 49 179 112 38 44 34 53 50 58 281 63 75 40 253 175 84 65 30.
 
+Three more runs of the new build alone had 16 shared cores, 10,000 messages a second and a tenth of the clients. None had a violation or a failed publish, and the last two read the logs back.
+Those two have three members out at once, which is more than the exchange promises to work through.
+
+| Run | Result |
+|---|---|
+| `pause-few-clients groups=2` | One frozen took 291 ms, and 383 at the return. Two took 297 and 399. |
+| `return-with-liars` | The frozen member was level after 1.5 s, but every publisher was served only after 5 s. The halt left 16,536 changes of leader. A wiped disk beside two tampering members held one partition for 5.4 s, until the lies ended. |
+| `return-then-fault` | A third member that froze 1 s after the return of two cost 2.5 s. Two that froze while a third was starting cost 6.4 s, with a halt of 3 s. |
+
 **The misses.**
 
 - *`pause`.* A client is told after about 55 ms, and waits until its home has been silent for 100 ms. The standby's pong then took up to 55 ms, since thousands ask at once. The last publisher had moved after 300 ms, and the last subscriber after 390.
