@@ -67,7 +67,10 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
-        connection.channel.closeFuture().addListener(closed -> connection.loop().execute(this::onClosed));
+        connection
+                .channel
+                .closeFuture()
+                .addListener(closed -> connection.loop().executeOrElse(this::giveBack, this::onClosed));
     }
 
     @Override
@@ -351,7 +354,8 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         }
     }
 
-    private void onClosed() {
+    /** Also when its share of the loop has been closed, since the other shares go on with the same budgets and memory. */
+    private void giveBack() {
         cancelDeadline();
         if (recordWatch != null) {
             recordWatch.cancel(false);
@@ -367,6 +371,10 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 Reason.UNREACHABLE,
                 "the other end closed the connection" + (decoder.isWithinFrame() ? " in the middle of a frame" : "")));
         decoder.reset();
+    }
+
+    private void onClosed() {
+        giveBack();
         TransportException cause = Objects.requireNonNull(connection.closeCause());
         ConnectionHandler handler = connection.handler();
         if (handler == null) {
