@@ -1,6 +1,7 @@
 package org.tallystick.node.work;
 
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.slf4j.MDC;
 
@@ -9,7 +10,11 @@ public final class WorkerShare implements Worker, AutoCloseable {
     private final Worker shared;
     private final Map<String, String> logContext = MDC.getCopyOfContextMap();
     private final ReentrantReadWriteLock running = new ReentrantReadWriteLock();
-    private boolean isClosed;
+
+    /** Not in the shared queue, where one that is due in half an hour would keep its whole group in the heap after it has stopped (P9). */
+    private final Map<Object, Runnable> waiting = new ConcurrentHashMap<>();
+
+    private volatile boolean isClosed;
 
     public WorkerShare(Worker shared) {
         this.shared = shared;
@@ -17,19 +22,28 @@ public final class WorkerShare implements Worker, AutoCloseable {
 
     @Override
     public void after(long delayMicros, Runnable task) {
-        shared.after(delayMicros, () -> {
-            // A shared thread never waits for one group to close.
-            if (!running.hasQueuedThreads() && running.readLock().tryLock()) {
-                try {
-                    if (!isClosed) {
-                        MDC.setContextMap(logContext);
-                        task.run();
-                    }
-                } finally {
-                    running.readLock().unlock();
+        var ticket = new Object();
+        waiting.put(ticket, task);
+        if (isClosed) {
+            waiting.remove(ticket);
+        } else {
+            shared.after(delayMicros, () -> run(ticket));
+        }
+    }
+
+    private void run(Object ticket) {
+        Runnable task = waiting.remove(ticket);
+        // A shared thread never waits for one group to close.
+        if (task != null && !running.hasQueuedThreads() && running.readLock().tryLock()) {
+            try {
+                if (!isClosed) {
+                    MDC.setContextMap(logContext);
+                    task.run();
                 }
+            } finally {
+                running.readLock().unlock();
             }
-        });
+        }
     }
 
     /** Waits for its tasks that are running, and drops the rest. */
@@ -38,6 +52,7 @@ public final class WorkerShare implements Worker, AutoCloseable {
         running.writeLock().lock();
         try {
             isClosed = true;
+            waiting.clear();
         } finally {
             running.writeLock().unlock();
         }
