@@ -25,28 +25,35 @@ final class GroupRun implements Runnable {
         this.starter = starter;
     }
 
-    /** Returns once the group has stopped, or if it cannot start. */
+    /** Returns once the group has stopped, or if it cannot start. It throws if the group fails to close, which may leave it half open. */
     @Override
     public void run() {
         try {
-            while (!isAskedToStop) {
-                // Once the roster has changed the group's keys or addresses, this finds the next ones or says why it
-                // cannot go on.
-                NodeConfig config = configs.get();
-                Preflight.awaitAddresses(config, () -> isAskedToStop);
-                if (!isAskedToStop) {
-                    runUntilReplaced(config);
-                }
+            while (!isAskedToStop && refusal == null) {
+                runUntilReplaced();
             }
-        } catch (ConfigException | StorageException e) {
-            refusal = e;
         } catch (InterruptedException e) {
             throw new IllegalStateException("Nothing interrupts a group's thread", e);
         }
     }
 
-    private void runUntilReplaced(NodeConfig config) throws InterruptedException {
-        try (Node node = starter.apply(config)) {
+    private void runUntilReplaced() throws InterruptedException {
+        NodeConfig config;
+        Node node;
+        try {
+            // Once the roster has changed the group's keys or addresses, this finds the next ones or says why it cannot
+            // go on.
+            config = configs.get();
+            Preflight.awaitAddresses(config, () -> isAskedToStop);
+            if (isAskedToStop) {
+                return;
+            }
+            node = starter.apply(config);
+        } catch (ConfigException | StorageException e) {
+            refusal = e;
+            return;
+        }
+        try (node) {
             current = node;
             if (!isAskedToStop) {
                 node.awaitReplacement();
