@@ -110,6 +110,12 @@ public final class NodeRecovery {
 
     /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
+        Optional<Integer> groupOfEarlier = folder.statedReportOf(seat.member()).map(NodeReport::group);
+        if (groupOfEarlier.orElse(seat.groupId()) != seat.groupId()) {
+            throw new ConfigException("Nothing was done, because " + reportFile() + " is a report for group "
+                    + groupOfEarlier.orElseThrow() + ", which this would replace. Choose another folder for group "
+                    + seat.groupId() + ", or report for both at once in a new one.");
+        }
         boolean hasCold = onDataFolder((store, cold) -> {
             var mark = new RollbackMark(config, _ -> {});
             RecoveredState stored = store.recovered();

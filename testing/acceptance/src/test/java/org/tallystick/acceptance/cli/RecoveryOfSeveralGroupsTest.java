@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.config.Folders;
@@ -28,8 +29,8 @@ class RecoveryOfSeveralGroupsTest {
 
     private ExchangeFolder files;
 
-    @Test
-    void eachStepIsOneCommandAndTheirNeighbourGoesOn() throws IOException {
+    @BeforeEach
+    void found() throws IOException {
         files = Founding.onLoopback(folder.resolve("exchange"), MEMBERS, GROUPS);
         for (int member = 0; member < MEMBERS; member++) {
             Path keys = Files.createDirectory(files.memberFolder(member).resolve("keys"));
@@ -38,6 +39,10 @@ class RecoveryOfSeveralGroupsTest {
             }
         }
         list("[0, 1, 2]");
+    }
+
+    @Test
+    void eachStepIsOneCommandAndTheirNeighbourGoesOn() throws IOException {
         try (var exchange = new LocalExchange(files, LaunchOptions.standard().withJvmOptions(CommandRig.QUICK_START))) {
             IntStream.range(0, MEMBERS).forEach(member -> exchange.node(member).start());
             IntStream.range(0, files.nodeCount()).forEach(exchange::awaitCurrent);
@@ -60,6 +65,9 @@ class RecoveryOfSeveralGroupsTest {
                     Folders.delete(files.dataFolder(member).resolve("group-" + group));
                 }
             }
+            String oneByOne = "recover report exchange/customs/node.json single --number 1 --groups ";
+            tally(oneByOne + 1).succeeded();
+            tally(oneByOne + 2).failedSaying("is a report for group 1");
             onEachNode("report", " --number 1");
             publish("beside", "meanwhile");
             onEachNode("supply", "");
