@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.doctor.Doctor;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
@@ -98,6 +99,17 @@ class HostedGroupsTest {
                     .doesNotHaveDuplicates();
             assertThat(metrics.lines().filter(line -> line.startsWith("process_cpu_seconds")))
                     .hasSize(1);
+
+            var findings = Doctor.examine(files.configFile(0), null);
+            assertThat(findings)
+                    .filteredOn(finding -> finding.subject().equals("clock"))
+                    .isNotEmpty()
+                    .noneMatch(finding -> finding.text().startsWith("Group"));
+            assertThat(findings)
+                    .filteredOn(finding -> finding.text().contains("\"peerListen\""))
+                    .allMatch(finding -> finding.advice().isEmpty())
+                    .map(finding -> finding.text().split(":", -1)[0])
+                    .containsExactly("Group 0", "Group 1", "Group 2");
 
             assertThat(node.stop()).hasValue(143);
             assertThat(node.log()).contains("Stopped cleanly.");

@@ -74,7 +74,6 @@ public final class Doctor {
         var findings = new ArrayList<>(keys(config, configFile));
         running.map(RunningNode::finding).ifPresent(findings::add);
         running.flatMap(RunningNode::load).ifPresent(findings::add);
-        boolean isFirst = group == groups.getFirst();
         try {
             if (running.isEmpty()) {
                 Preflight.requireFolders(config);
@@ -88,12 +87,10 @@ public final class Doctor {
         MemberChecks.Outcome members = MemberChecks.run(config, profile);
         findings.addAll(PortChecks.ofOwn(config, running.isPresent(), members.ownNodeAnswers()));
         findings.addAll(PortChecks.ofPeers(config.seat()));
-        if (isFirst) {
-            findings.add(ClockChecks.ofKernel());
-        }
+        findings.add(ClockChecks.ofKernel());
         findings.addAll(members.findings());
         SecretCheck.run(config, members.needsSecret()).ifPresent(findings::add);
-        if (isFirst) {
+        if (group == groups.getFirst()) {
             findings.addAll(DiskChecks.run(config.dataFolder(), groups.size()));
         }
         if (config.cold() != null) {
