@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.AtomicFile;
+import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.local.Founding;
 
 /** OUT-16, against a stand-in for a bucket on loopback that notes whose key has signed each request. */
@@ -24,7 +25,8 @@ class BucketKeysTest {
     void anOpenStoreUsesNewKeysAtOnceAndKeepsTheLastGoodOnesWhileTheFileIsOfNoUse(@TempDir Path folder)
             throws IOException {
         List<String> signers = new CopyOnWriteArrayList<>();
-        HttpServer bucket = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        HttpServer bucket = HttpPort.newUnboundServer();
+        bucket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         bucket.createContext("/", request -> {
             try (request) {
                 signers.add(String.valueOf(request.getRequestHeaders().getFirst("Authorization"))

@@ -86,13 +86,18 @@ public final class HttpPort implements AutoCloseable {
         workers.shutdown();
     }
 
-    private void open() {
+    /** A JVM's first server fixes the bounds of all later ones. So whatever shares a JVM with a port makes its servers here. */
+    public static HttpServer newUnboundServer() throws IOException {
         BOUNDS.forEach((name, bound) -> System.getProperties().putIfAbsent(name, bound.toString()));
         System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+        return HttpServer.create();
+    }
+
+    private void open() {
         try {
             HttpServer opened = server;
             if (opened == null) {
-                opened = HttpServer.create();
+                opened = newUnboundServer();
                 opened.createContext("/", this::serve);
                 opened.setExecutor(workers);
                 server = opened;

@@ -9,8 +9,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,6 +105,22 @@ class HttpPortTest {
                 .filteredOn(thread -> thread.getName().matches("http-[0-9]+"))
                 .hasSizeBetween(1, HttpPort.MAX_CONNECTIONS);
         awaitService();
+    }
+
+    /** One that came first would leave every port of its JVM without bounds. This module's tests share JVMs, too. */
+    @Test
+    void nothingElseMakesAServerOfTheJdk() throws IOException {
+        var makers = new ArrayList<String>();
+        var making = Pattern.compile("Https?Server\\.create\\(");
+        try (Stream<Path> files = Files.walk(Path.of("src"))) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(".java")).toList()) {
+                if (making.matcher(Files.readString(file)).find()) {
+                    makers.add(file.getFileName().toString());
+                }
+            }
+        }
+        assertThat(makers).containsExactly("HttpPort.java");
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.http.HttpPort;
 
 class ConsolePortTest {
     @Test
@@ -50,7 +51,8 @@ class ConsolePortTest {
     private static HttpServer consoleOf(ExchangeFolder files, int member) throws IOException {
         Address address =
                 Objects.requireNonNull(NodeConfig.read(files.configFile(member)).httpListen());
-        HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+        HttpServer server = HttpPort.newUnboundServer();
+        server.bind(new InetSocketAddress(address.host(), address.port()), 0);
         server.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200 + member, -1);
             exchange.close();
