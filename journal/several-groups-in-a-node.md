@@ -108,3 +108,4 @@ Each member's one process hosted both groups.
 
 The last run is why the guide still founds with one group. Three cores call for one group and not for two, and both nodes and clients waited long for cores, so it may only show that.
 But it had no control, and it may also show what 17,200 clients pay for a second group. The next step is that workload with one group and with two, in turn, on nodes of six cores or more.
+A [second reader](checks/testing-groups-in-a-node.md#whether-several-groups-can-be-the-default) ran that control on smaller nodes, where two groups fell behind and one did not.

@@ -80,3 +80,4 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [testing-offsets-that-jump](testing-offsets-that-jump.md) | Kafka's offsets through three recoveries, and its clients through an upgrade of the gateways, with four finds. |
 | [testing-starts-and-leases](testing-starts-and-leases.md) | Where groups go on, and the readers' lease, at 3006891f7, with five finds. |
 | [testing-periods-and-archives](testing-periods-and-archives.md) | Exports of a period, a followed copy and anchors, with a member frozen. |
+| [testing-groups-in-a-node](testing-groups-in-a-node.md) | Several groups in one process at bdbfdbb20: restarts, a recovery, a move and an upgrade, with six finds. |
