@@ -1,5 +1,7 @@
 package org.tallystick.node.assembly;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -26,17 +28,20 @@ public final class CandidateServer {
     private final Platform platform;
     private final HistoryServer history;
     private final BooleanSupplier isCurrent;
+    private final MeterRegistry meters;
     private long heightSeen;
     private long nextLookAt = Long.MIN_VALUE;
     private volatile List<VerifyingKey> approved = List.of();
     private volatile JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
     private volatile long caughtUpUntil = Long.MIN_VALUE;
 
-    CandidateServer(Seat seat, Platform platform, HistoryServer history, BooleanSupplier isCurrent) {
+    CandidateServer(
+            Seat seat, Platform platform, HistoryServer history, BooleanSupplier isCurrent, MeterRegistry meters) {
         this.seat = seat;
         this.platform = platform;
         this.history = history;
         this.isCurrent = isCurrent;
+        this.meters = meters;
     }
 
     /** Call it at the end of each turn. */
@@ -51,6 +56,11 @@ public final class CandidateServer {
                     .flatMap(change -> Stream.ofNullable(change.nodeIn(seat.groupId())))
                     .map(node -> node.keys().signing())
                     .toList();
+            if (!approved.isEmpty()) {
+                // Only an exchange that grows has this series. To register it again does nothing.
+                Gauge.builder("roster.candidate-caught-up", () -> isCandidateCaughtUp() ? 1 : 0)
+                        .register(meters);
+            }
         }
     }
 
@@ -75,7 +85,7 @@ public final class CandidateServer {
     }
 
     /** It is the candidate's own word. */
-    boolean isCandidateCaughtUp() {
+    private boolean isCandidateCaughtUp() {
         return platform.nowMicros() < caughtUpUntil;
     }
 }
