@@ -57,4 +57,12 @@ The second guess never let the number fall below the f of the generation before.
 
 The same reader found that the proof of a period, which was written at the same time as this, counted a lying newcomer's word towards the quorum of an epoch before its seat. Certificates had that rule, and the new kind of file did not.
 
+## On real processes
+
+`admits` in the promise check grew four members to ten under the library's and Kafka's clients, with one, two and then three lying founders. The power failed for all while a newcomer was joining, during an enactment, at the restart and during the rekeying, and one member missed a change. The checker found no wrong answer in 226,449 acknowledgements and 500,399 deliveries, and no patient publisher failed. A Kafka producer with a short timeout lost 7,313 sends.
+
+That run is not a pass. Its last step, which reads each member back alone, never began, because the scenario had given the newcomers no profile. It has since been mended and rebuilt on the common steps, and that form has not yet run to its end. The machine's load average was between 100 and 200, so none of its times means anything.
+
+`admits_cold` got as far as five members, a recovery among them, and the sixth's catching up, and was then stopped. Encrypted publishes waited up to 196 s after that recovery, which the checker calls a stall. Each topic's wait ended with the `tally topic readers` that gave it a new key, and those commands took 20 to 35 s each on that machine.
+
 The demo got no step for this. It promises seven processes, and an eighth member would add a start, five votes and a restart to a tour that is meant to be short.
