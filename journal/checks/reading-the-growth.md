@@ -33,13 +33,19 @@ Four checks of the simulator had been changed with the feature, and were read to
 
 ## What was run
 
-The promise check's rig ran a story of its own, with the library's and Kafka's clients under load. Each node hosted two groups. The machine's load average was near 200, so no time means anything.
+The promise check's rig ran [a story of its own](reading-the-growth.patch) twice, with `groups=2 rate=60`, under the library's and Kafka's clients. The machine's load average was 120 to 230, so the times say little.
 
-At a075d88eb one founder was down while the others went from 4 to 7, each step as soon as `tally` allowed it. It returned with the founding roster, caught up, and was then needed for every quorum. Next a newcomer lost its disk, and a founder lost its disk and every later roster. Both rejoined.
+| Commit and options | What happened | Result |
+|---|---|---|
+| a075d88eb, `lying=0 steps=asleep+wiped+rebuilt` | One founder was down while the others went from 4 to 7, with no wait between the steps. It returned with the founding roster, and was then needed for the quorum. Next a newcomer lost its disk, and a founder its disk and every later roster. | All rejoined, and the checker found nothing in 65,810 acknowledgements and 517,938 deliveries. **The run failed all the same:** the story had issued no profile for two newcomers, so the last reading of each member never began. The story is mended, and was not run again. |
+| 9b44a0e90, `lying=1 steps=midway+early` | One founder lied. From 4 to 5 all lost their power just after the enactment, and the newcomer its disk and its roster too. Later it lost both again. | No violation in 22,138 acknowledgements, with each honest member read back. |
+
+Kafka's producer with a timeout of 8 s gave up on 109 and 21 records. In the first run 81 of those came before any step, and 28 at the first. No publish of the library failed.
 
 ## What was not reached
 
-- Nothing was run with cold history, encrypted topics, a recovery, more than seven members, or nodes of the last release. Those were only read.
+- Nothing was run with cold history, encrypted topics, a recovery, more than seven members, or nodes of the last release. Those were read only in part. Mirrors came later, and were not read at all.
+- The cures in the verifiers, the candidate and `status` were read, and have their authors' tests. These runs did not reach them.
 - No liar lied to a candidate, and no hasty seat was forced past `tally`.
 - A recovery that opens a shut gate has a quorum that need share no honest member with the generation two before. By reading, it can lose a message that only absent founders hold. So every founder should report.
 - The warning before a change of keys counts a new seat as a retired key. By reading, it warns too early and names the wrong members, and is never too late.
