@@ -43,8 +43,17 @@ Not on this evidence, so the guide still founds with one. This is `tools/fault-r
 | Acknowledged after 28 s, just after the first fault began | 251,000 | 151,000 |
 | Calm p99 | 62 ms | Unknown. A limit on the run's time ended it before its report. |
 
-So the calm p99 of 897 ms that was seen with two groups now has a control, and the groups made the difference here. The likely cause is that a client of both groups holds twice the connections, on cores that were already full.
-No profile was taken. A group is meant for four cores, and these nodes had about one, so the question stays open for nodes of eight.
+The same with 1,800 clients, which is `pause-few-clients`. Neither run had a violation, a failure or an undelivered message.
+
+| | One group | Two groups |
+|---|---|---|
+| Calm p99 | 27 ms | 31 ms |
+| p99 of the whole run | 103 ms | 142 ms |
+| Slowest message | 240 ms | 283 ms |
+| CPU of the nodes, and of the clients | 214 s and 66 s | 279 s and 84 s |
+
+So a second group costs nodes and clients about 30% more CPU at this rate, and it is with a crowd of clients that it falls behind. That fits the calm p99 of 897 ms that was seen before. The likely cause is that a client of both groups
+holds twice the connections, on cores that were already full. No profile was taken. A group is meant for four cores, and these nodes had about one and a half, so the question stays open for nodes of eight.
 
 ## Two changed tests
 
