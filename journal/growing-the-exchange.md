@@ -80,7 +80,7 @@ Mixed seeds, each with `--resizes`. Every failure is in the table below, but for
 | After the second look at recoveries | 900 | 3 | 1,463 | 216 | 645 |
 | After the pause was shortened | over 200, cut short | 3 | | | |
 | After the gate went by the placement | over 200, cut short | 0 | | | |
-| With mirrors | cut short | 1 | | | |
+| With mirrors | 400 | 1 | 799 | 123 | 0 |
 
 The aim of 2,000 fresh seeds on the final code was not reached.
 
