@@ -61,7 +61,9 @@ The same reader found that the proof of a period, which was written at the same 
 
 `admits` in the promise check grew four members to ten under the library's and Kafka's clients, with one, two and then three lying founders. The power failed for all while a newcomer was joining, during an enactment, at the restart and during the rekeying, and one member missed a change. The checker found no wrong answer in 226,449 acknowledgements and 500,399 deliveries, and no patient publisher failed. A Kafka producer with a short timeout lost 7,313 sends.
 
-That run is not a pass. Its last step, which reads each member back alone, never began, because the scenario had given the newcomers no profile. It has since been mended and rebuilt on the common steps, and that form has not yet run to its end. The machine's load average was between 100 and 200, so none of its times means anything.
+That run is not a pass. Its last step, which reads each member back alone, never began, because the scenario had given the newcomers no profile. The machine's load average was between 100 and 200, so none of its times means anything.
+
+The mended scenario passed from four members to six, with a liar and a power cut at the restart (`admits seed=4 steps=restarting+nowhere`). All 28,263 publishes were acknowledged, and every honest member was read back alone.
 
 `admits_cold` got as far as five members, a recovery among them, and the sixth's catching up, and was then stopped. Encrypted publishes waited up to 196 s after that recovery, which the checker calls a stall. Each topic's wait ended with the `tally topic readers` that gave it a new key, and those commands took 20 to 35 s each on that machine.
 
