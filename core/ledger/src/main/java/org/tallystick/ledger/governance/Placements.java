@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,11 @@ public final class Placements {
     /** What a recovery's checkpoint states, and those of all other partitions. */
     public static final Placements NONE = new Placements();
 
+    /** Lower subtrees are hashed again for each proof, which keeps a quarter of a root for each leaf. */
+    private static final int LOWEST_KEPT_LEVEL = 3;
+
+    private record Subtree(int level, long index) {}
+
     private record Head(int size, Digest root) {}
 
     private final List<Placement> leaves = new ArrayList<>();
@@ -38,6 +44,9 @@ public final class Placements {
 
     /** For each governance height that added to the tree, and for height 0. */
     private final NavigableMap<Long, Head> heads = new TreeMap<>();
+
+    /** The roots of the perfect subtrees that proofs have needed. A subscriber may need one for each of thousands of topics. */
+    private final Map<Subtree, Digest> roots = new HashMap<>(0);
 
     private @Nullable CertifiedCheckpoint latest;
 
@@ -57,6 +66,7 @@ public final class Placements {
         leaves.subList(stated, leaves.size()).clear();
         indexByFirstPartition.values().removeIf(index -> index >= stated);
         heads.values().removeIf(head -> head.size() > stated);
+        roots.clear();
         tree = new Accumulator();
         leaves.forEach(leaf -> tree.append(MerkleTree.leafHash(leaf)));
         heads.put(height, new Head(stated, tree.root()));
@@ -134,16 +144,27 @@ public final class Placements {
         return partitions;
     }
 
-    /** It hashes all the placements, so keep the result. */
     public Optional<PlacementProof> prove(int partition) {
         if (latest == null || !canProve(partition, 0)) {
             return Optional.empty();
         }
         int index = indexByFirstPartition.floorEntry(partition).getValue();
-        InclusionProof path = InclusionProof.of(
-                index,
-                latest.checkpoint().placements(),
-                (level, leaf) -> level == 0 ? MerkleTree.leafHash(leaves.get((int) leaf)) : null);
+        InclusionProof path = InclusionProof.of(index, latest.checkpoint().placements(), this::rootOf);
         return Optional.of(new PlacementProof(leaves.get(index), path, latest));
+    }
+
+    Digest rootOf(int level, long index) {
+        if (level == 0) {
+            return MerkleTree.leafHash(leaves.get((int) index));
+        }
+        var subtree = new Subtree(level, index);
+        Digest root = roots.get(subtree);
+        if (root == null) {
+            root = MerkleTree.rootOf(List.of(rootOf(level - 1, 2 * index), rootOf(level - 1, 2 * index + 1)));
+            if (level >= LOWEST_KEPT_LEVEL) {
+                roots.put(subtree, root);
+            }
+        }
+        return root;
     }
 }
