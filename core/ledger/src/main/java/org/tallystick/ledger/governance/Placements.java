@@ -1,7 +1,7 @@
 package org.tallystick.ledger.governance;
 
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

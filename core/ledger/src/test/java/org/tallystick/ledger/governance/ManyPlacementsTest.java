@@ -1,12 +1,14 @@
 package org.tallystick.ledger.governance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
-import java.util.List;
 import org.tallystick.ledger.crypto.MerkleTree;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** STRESS-301: a proof that hashes all placements makes a subscriber to this many topics wait for minutes. */
 class ManyPlacementsTest {
     private static final int TOPICS = 20_000;
