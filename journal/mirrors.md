@@ -35,6 +35,18 @@ The simulator's blocks never fill a request. It was found by reading, and `Mirro
 
 ## Measured
 
+`mirrored-return.yaml` at scale 0.05 on a calm machine of 32 cores, with `--cold uploadSeconds=4,segmentKib=1024 --returning-yield`. 2,000 subscribers return to a backlog of 2.7 million messages, or 3.1 GB on the wire.
+Each row is one run, with no violation. The host took cores away during the second.
+
+| | Live p99 in 5 s: just before; at worst | All back in | The voters sent, for each message published |
+|---|---|---|---|
+| One mirror for each member | 28; 163 ms | 10.4 s | 2,599 bytes each |
+| No mirrors | 25; 311 ms | 15.2 s | 3,545 bytes each |
+
+**The target of 1.2 times is missed**, at 5.8. The report's own ratio for that run was 0.95, and is misleading: its yardstick has the start in it, and its worst window is not that of the series above.
+The voters sent 3.4 GB less, which is about the whole backlog, but their exact part was not counted. The mirrors sent 3.3 GB in 72 CPU seconds, or 46 MB for each, with their compilers and 2,000 handshakes.
+Subscribers left a mirror 443 times. Why was not looked at; the mirrors had only idle cores. The 6,000 handshakes with the voters remain, and so does sharing one machine.
+
 On overloaded cores, 60 subscribers returned to seven mirrors under the checker, with no violation. Many mirrors missed their five seconds there, and the members served the rest.
 
 ## Not built

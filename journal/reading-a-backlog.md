@@ -39,6 +39,7 @@ So 400 MB verified for a CPU second is beyond this machine while a certificate c
 | Ranges travel as cold history stores them | 1.38 bytes for each byte | 1.14 |
 | The window grows with the round trip, and stripes are not used beyond 20 ms | 21 MB/s at 200 ms | 161 MB/s |
 | A seek looks only at its own partitions | 12,000 seeks in 4.7 and 6.9 s | 2.2 s, on cores that were overloaded |
+| A topic's proof no longer hashes all placements | 20,000 subscriptions by a new client had not ended after two minutes | 15 s there, and 1.6 s once the client knows the topics |
 
 **The wire.** Cold history already had a form without parents' hashes, roots, heights and repeated credentials, at 1.11. It moved to `ledger` as `SlimBatches`, and a frame is that with its own table of authors.
 A subscriber hashed all of that anyway, to compare it. What is left is mostly the publisher's signature, which the chain covers. A table for the whole connection would save another 0.02, and would make frames depend on each other.
@@ -55,3 +56,26 @@ The relay that adds the distance has no window of its own. On a real path Linux'
 
 **Priority.** The threads that read backlogs run at a niceness of 10. Resting between reads was rejected, since it would slow a return on an idle node.
 The threads for handshakes cost as much in a return, and were left alone: a failover needs them most when the node is busy, and any thread that they start would inherit the priority.
+
+## On the calm machine
+
+An AMD EPYC of 32 cores, where SHA-256 does 1,510 MB/s. Two runs of each in turn, with `--gb 4 --partitions 100`. The CPU includes the compiler's and the collector's.
+
+| | Before | After | Target |
+|---|---|---|---|
+| One subscriber, from the disk | 361 and 548 MB/s | 709 and 662 | |
+| The same from the page cache | 588 and 615 | 748 and 676 | |
+| Verified for a subscriber's CPU second | 135 and 145 MB | 153 and 144 | 400, **missed** |
+| Served for a node's CPU second | 310 and 349 MB | 318 and 309 | 800, **missed** |
+
+A subscriber's profile has about a fifth in SHA-256, an eighth in signatures, and the rest spread over the collector, copies and objects. A node's has the index, four copies and the socket.
+Neither was redesigned. The next steps would be one certificate for several ranges, and storing blocks slim so that they can be sent as they lie.
+
+The return, with `--returning-yield`, one run each and no violation:
+
+| Threads for backlogs | Live p99 before; in the worst 5 s | Ratio | All back in |
+|---|---|---|---|
+| At the priority of all others | 40; 177 ms | 4.4 | 7.1 s |
+| At the low priority | 23; 61 ms | 2.6 | 4.3 s |
+
+**The target of 1.5 is missed.** The host took cores away during the first run, as its calm p99 shows, so the pair does not prove what the priority gains by itself. The handshakes are the next suspect.
