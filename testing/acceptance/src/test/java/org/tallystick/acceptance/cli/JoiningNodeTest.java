@@ -21,6 +21,7 @@ class JoiningNodeTest {
             describe(exchange, "haulier");
             approve(exchange, "railway", 1, 3);
             exchange.tally("roster enact 1 --timeout 120").succeeded();
+            awaitAQuorumThatIsDone(exchange);
             exchange.tally("roster update latest.json").succeeded();
             Files.writeString(folder.resolve("haulier/node.json"), """
                     {"roster": "../founding.json", "exchange": "%s", "member": "haulier", "joining": true,
@@ -42,6 +43,15 @@ class JoiningNodeTest {
                         .finish()
                         .succeeded();
                 assertThat(node.hasSaid("older than its last vote")).isFalse();
+            }
+        }
+    }
+
+    /** An enactment does not wait for it, and the next seat is refused without it. */
+    private static void awaitAQuorumThatIsDone(SmallExchange exchange) {
+        for (int second = 0; second < 60; second++) {
+            if (!exchange.tally("roster status --wait 1").out().contains("Approve no other")) {
+                return;
             }
         }
     }
