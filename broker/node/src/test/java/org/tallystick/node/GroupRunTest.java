@@ -32,7 +32,10 @@ class GroupRunTest {
         Thread.UncaughtExceptionHandler onFailure = (_, failure) -> failures.add(failure);
         config = NodeConfig.read(Founding.onLoopback(folder, 4).configFile(0));
         shared = new SharedParts(config, 1, new NodePorts(), onFailure);
-        run = new GroupRun(() -> config, _ -> Node.start(config, shared, Interceptors.DIRECT, onFailure));
+        run = new GroupRun(
+                () -> config,
+                _ -> Node.start(config, shared, Interceptors.DIRECT, onFailure),
+                (candidate, isCalledOff) -> {});
         thread = Thread.ofPlatform().uncaughtExceptionHandler(onFailure).start(run);
         while (!run.isServing()) {
             assertThat(thread.isAlive()).isTrue();
