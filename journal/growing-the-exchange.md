@@ -101,7 +101,7 @@ The first planted bug for the end of a replica got through, since the exception 
 ## What is left
 
 - **Seed 8116 with `--resizes` and `--mirrors` fails P6, and is not mended.** A subscriber read without a quorum, as possibly stale. A second seat came, the batch was trimmed, and the subscriber stopped aloud with `UNVERIFIABLE`. It gave no wrong answer. By reading, that is the rule for retired keys in `UnconfirmedReads`.
-- `JoiningNodeTest` failed once, as it proposed the second seat straight after `roster enact`, which does not wait for a change to complete. `tally` rightly refused. The test now waits for a quorum, with the same assertions. Its author made that change, and a second reader is still to check it.
+- `JoiningNodeTest` failed once, as it proposed the second seat straight after `roster enact`, which does not wait for a change to complete. `tally` rightly refused. The test now waits for a quorum, with the same assertions. A second reader found it as strict.
 - Whether a calm exchange is slower has not been measured.
 - Eight of the new planted bugs have not been run: `replica-goes-on`, `newcomer-awaited`, `enactment-certified-again`, `stored-enactment-unheeded`, `gate-by-creation`, and three of the candidate's.
 - A restart closes and opens the store, and a clean close first archives the journal. So the pause grows with the load, and has not been measured at the peak. To keep the store open across the restart would end that.
