@@ -24,6 +24,8 @@ import org.tallystick.ledger.wire.ToNode;
 final class MirrorLink implements Network.Receiver {
     static final int MOST_BYTES = ToNode.MAX_MIRRORED_BYTES;
     static final int LEAST_BYTES = 512 * Limits.KIB;
+    /** For all open requests, with their proofs. It has room for a first and a last range of the largest batches in each. */
+    private static final int MOST_HELD_BYTES = 96 * Limits.MIB;
 
     /** A {@link ToNode.Fetch}, which a mirror answers with any number of ranges, and then with none. */
     final class Request {
@@ -40,6 +42,9 @@ final class MirrorLink implements Network.Receiver {
 
         /** The same, but for a first range that begins earlier. A mirror cannot tell how much of that is new. */
         private int chargedBytes;
+
+        /** Of all that has come, the proofs included. */
+        private int heldBytes;
 
         private boolean hasEnded;
         /** So many of its ranges came before a quorum last confirmed the roster. */
@@ -102,6 +107,7 @@ final class MirrorLink implements Network.Receiver {
                 newBytes += batch.height() >= next ? batch.sizeBytes() : 0;
             }
             chargedBytes += range.first().height() == next ? range.sizeBytes() : 0;
+            heldBytes += range.sizeBytes() + range.certificate().sizeBytes();
             reachedHeight = range.last().height();
             return ranges.add(range);
         }
@@ -155,6 +161,10 @@ final class MirrorLink implements Network.Receiver {
                 .sum();
     }
 
+    private int heldBytes() {
+        return requests.values().stream().mapToInt(request -> request.heldBytes).sum();
+    }
+
     void ask(Assignment assignment, int bytes) {
         long id = route.nextId();
         var request = new Request(assignment, bytes);
@@ -200,6 +210,8 @@ final class MirrorLink implements Network.Receiver {
                 request.hasEnded = true;
             } else if (!request.add(range)) {
                 fail("it sent other batches than were asked for");
+            } else if (heldBytes() > MOST_HELD_BYTES) {
+                fail("it sent far more than was asked for");
             }
         } else if (request != null && message instanceof ToClient.Failed failed) {
             fail("it cannot serve " + request.assignment.cursor.name + ": " + failed.problem());

@@ -7,6 +7,7 @@ import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,13 @@ import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -259,6 +265,40 @@ class MirrorReaderTest {
         awaitAll();
 
         assertThat(app.mirrorFailures).isEmpty();
+    }
+
+    /** Nothing is verified during a pause, so only a bound keeps a mirror from filling the heap. */
+    @Test
+    void aPausedReaderLeavesAMirrorWhoseProofsDwarfItsBatches() {
+        exchange.checkpoint(FIRST_ID, 1);
+        CertifiedRange last = exchange.log.of(FIRST_ID).get(BATCHES);
+        var headers = Collections.nCopies(Limits.MAX_RANGE_BATCHES, last.last().header());
+        var padding = new Anchor(
+                new InclusionProof(0, 1, List.of()),
+                new CertifiedCheckpoint(
+                        Objects.requireNonNull(last.last().checkpoint()),
+                        new CertifiedHeader(headers, last.certificate())));
+        says = answers -> {
+            subscriber.pauseAll();
+            var first = (ToClient.Fetched) answers.get(0);
+            List<Slice> tiny = List.of(exchange.sliceOf(first.partition(), List.of(new byte[1])));
+            var padded = new ArrayList<ToClient>(List.of(first));
+            Batch batch = Objects.requireNonNull(first.range()).last();
+            for (int i = 0; i < 4_000; i++) {
+                batch = Batch.after(batch.head(), 0, 0, 0, 0, tiny);
+                padded.add(new ToClient.Fetched(
+                        first.id(),
+                        first.partition(),
+                        new CertifiedRange(List.of(batch), last.certificate().with(padding))));
+            }
+            return padded;
+        };
+
+        subscriber.subscribe(TOPIC, Start.beginning());
+        exchange.runFor(1_000);
+
+        assertThat(app.mirrorFailures).singleElement().asString().contains("far more than was asked for");
+        assertThat(openConnections).isZero();
     }
 
     @Test
