@@ -21,7 +21,7 @@ final class MirrorCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         MirrorConfig config = MirrorConfig.read(file);
         try (TallyClient client = TallyClient.connect(config.profile(), ClientOptions.DEFAULT);
-                var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader))) {
+                var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader), client::roster)) {
             System.out.println("ready: name it in profiles as " + config.name());
             Thread.currentThread().join();
         }

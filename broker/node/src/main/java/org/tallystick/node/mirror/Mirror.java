@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,8 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
@@ -36,8 +39,9 @@ public final class Mirror implements Acceptor, AutoCloseable {
     private static final int READERS = 64;
 
     private static final int MAX_CONNECTIONS = 20_000;
-    private static final LinkLimits LIMITS =
-            new LinkLimits(Limits.KIB, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(10));
+    /** An app that has heard of a change of the roster first sends its proof. */
+    private static final LinkLimits LIMITS = new LinkLimits(
+            Long.BYTES + EpochProof.MAX_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(10));
 
     final RightsFollower rights;
     final BucketReader bucket;
@@ -59,14 +63,16 @@ public final class Mirror implements Acceptor, AutoCloseable {
     /**
      * Returns once it serves.
      *
+     * @param provenRoster the latest that the client behind {@code governance} knows
      * @throws ConfigException if it is set up wrongly
      * @throws IOException if it cannot reach its store or the members
      */
-    public Mirror(MirrorConfig config, RightsFollower.Source governance) throws IOException {
+    public Mirror(MirrorConfig config, RightsFollower.Source governance, Supplier<Roster> provenRoster)
+            throws IOException {
         ClientProfile profile = config.profile();
         int member = profile.credential().app().member();
         var rosters = new LatestRoster(profile.rosterMemory().extend(profile.roster()));
-        rights = new RightsFollower(governance, rosters, System::nanoTime);
+        rights = new RightsFollower(governance, provenRoster, rosters, System::nanoTime);
         store = config.store().get();
         bucket = new BucketReader(
                 store, profile.roster().exchange(), member, Runtime.getRuntime().maxMemory() / 8, System::nanoTime);

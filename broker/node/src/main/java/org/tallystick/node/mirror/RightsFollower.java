@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.serving.ReadRights;
 
@@ -28,12 +30,14 @@ public final class RightsFollower {
     private record Confirmed(ReadRights rights, long askedAtNanos) {}
 
     private final Source source;
+    private final Supplier<Roster> provenRoster;
     private final LatestRoster rosters;
     private final LongSupplier nanos;
     private volatile @Nullable Confirmed confirmed;
 
-    RightsFollower(Source source, LatestRoster rosters, LongSupplier nanos) {
+    RightsFollower(Source source, Supplier<Roster> provenRoster, LatestRoster rosters, LongSupplier nanos) {
         this.source = source;
+        this.provenRoster = provenRoster;
         this.rosters = rosters;
         this.nanos = nanos;
     }
@@ -44,6 +48,8 @@ public final class RightsFollower {
         long askedAtNanos = nanos.getAsLong();
         try {
             Optional<ReadRights> read = source.read(this::rightsBy).join();
+            // The catalog's roster lacks the proofs of its changes. A member sends those ahead of any answer.
+            rosters.learn(provenRoster.get());
             read.ifPresent(rights -> confirmed = new Confirmed(rights, askedAtNanos));
             return read.isPresent() ? null : "Too few members have answered. Check their status.";
         } catch (CompletionException e) {

@@ -23,6 +23,7 @@ class RightsFollowerTest {
         var follower = new RightsFollower(
                 reader -> CompletableFuture.completedFuture(
                         Optional.of(reader.apply(new Catalog(roster))).filter(_ -> hasQuorum)),
+                () -> roster,
                 new LatestRoster(roster),
                 () -> nanos);
         assertThat(follower.current()).isNull();

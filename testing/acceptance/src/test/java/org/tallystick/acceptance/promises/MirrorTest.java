@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -115,8 +116,13 @@ class MirrorTest {
                         .isInstanceOfSatisfying(
                                 ToClient.Fetched.class,
                                 fetched -> assertThat(fetched.range()).isNotNull());
-                assertThat(answerTo(files.issue(1, "rival")))
-                        .isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
+                ClientProfile rival = files.issue(1, "rival");
+                assertThat(answerTo(rival)).isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
+
+                voidCredentialsOf(files, 1);
+                Wait.until("the change of the roster held", () -> isRefusedAsVoid(rival));
+                assertReadsAll(reader);
+                assertThat(failures).isEmpty();
 
                 assertReadsAll(reader.withMirrors(List.of(new MirrorAddress(address, "customs", "another"))));
                 assertThat(failures).singleElement().asString().contains("answered instead of");
@@ -137,6 +143,25 @@ class MirrorTest {
             assertReadsAll(files.issue(0, "later").withMirrors(List.of(name)));
             assertThat(failures).singleElement().asString().contains("cannot connect");
         }
+    }
+
+    private void voidCredentialsOf(ExchangeFolder files, int member) {
+        String as = " --profile mirror.profile --authority ";
+        tally("keys authority --out second.key").finish().succeeded();
+        tally("propose authority second.key --void-credentials" + as + files.authorityFile(member))
+                .finish()
+                .succeeded();
+        for (int other : List.of(2, 3)) {
+            tally("proposal approve 1" + as + files.authorityFile(other))
+                    .finish()
+                    .succeeded();
+        }
+        tally("roster enact 1" + as + files.authorityFile(0)).finish().succeeded();
+    }
+
+    private boolean isRefusedAsVoid(ClientProfile app) {
+        Throwable refusal = catchThrowable(() -> answerTo(app));
+        return refusal != null && String.valueOf(refusal.getMessage()).contains("is void");
     }
 
     private void configure(Path store) {

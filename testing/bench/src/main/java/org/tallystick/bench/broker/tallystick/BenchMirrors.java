@@ -82,7 +82,7 @@ public final class BenchMirrors {
         MirrorConfig config = MirrorConfig.read(file);
         try (TallyClient client = TallyClient.connect(config.profile(), ClientOptions.DEFAULT)) {
             for (int tries = 0; ; tries++) {
-                try (var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader))) {
+                try (var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader), client::roster)) {
                     Thread.currentThread().join();
                 } catch (ConfigException e) {
                     if (tries == SECONDS_UNTIL_AN_UPLOAD) {
