@@ -44,3 +44,6 @@ The p99 was 0.6 s for 073fec630 with encryption, 23 s for the new code with encr
 **A test changed.** `SecondGovernanceLogTest` showed a publisher a second log once it had dropped the first. A publisher now keeps the first, and refuses the second. So the app in that test now reads the rival's topic in place of writing to it.
 Planting the bug that it was written for, which keeps keys by the topic's ID alone, showed that all three tests of that class had ceased to prove anything. Their rival was an ordinary app, and those no longer have any key before they ask a node.
 The rival now holds its member's secret, and the planted bug fails the test.
+
+A model that had not written it read the change to `SecondGovernanceLogTest`, and found it stricter than before: the rival now holds a secret, and the test asserts that.
+The check that a thief lacks the key in `EncryptedTopicTest` makes its holder in the same old way, and so cannot fail. `HandedKeysTest` covers that promise.

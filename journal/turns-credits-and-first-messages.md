@@ -121,3 +121,21 @@ Many processes may also share one app. The 16th needs no history, and is the sam
 Its test demands that at most 257 of a liar's slices are under way, from the first on. The leader has no fact that tells them from an honest burst until a follower has seen them, so only pacing every relayed slice can pass.
 That allows one home 256 slices for one leader in each round, which between sites 200 ms apart is 62,000 slices a second for a whole group, if they are spread evenly. Counting signatures does not pass, since the test's flood has three.
 The design that remains is a bit in the heartbeat for each member whose apps' tags fail at that follower. The leader would pace those that f + 1 name, from the second round on. It needs a new format, and a test that allows the first round.
+
+## Three runs in turn
+
+`tools/fault-run pause-long` ran on a calm machine of 32 cores, with 073fec630 and af19d3328 in turn. It has all 17,200 clients, at 25,000 messages a second. No run had a violation or a failed publish. The logs were not read back.
+
+| In ms | 073fec630 | af19d3328 | Ratio of the medians |
+|---|---|---|---|
+| The slowest with one frozen | 1,417, 1,892, 2,056 | 309, 391, 303 | 0.16 |
+| At its return | 1,458, 963, 807 | 219, 266, 244 | 0.25 |
+| With two frozen | 1,532, 1,409, 1,671 | 446, 485, 586 | 0.32 |
+| At their return | 1,368, 1,556, 1,876 | 373, 410, 401 | 0.26 |
+| The whole run's p99 | 270, 214, 338 | 150, 159, 156 | 0.58 |
+| The calm p99 | 459, 110, 79 | 58, 75, 52 | 0.53 |
+| Until the two are level | 3,328, 3,122, 2,824 | 4,025, 4,052, 4,006 | 1.29 |
+| Seconds that the machine waited for its host's cores | 32, 9, 50 | 14, 9, 3 | |
+
+The host took more from the old code's runs. In the second pair it took the same from both, and the ratios are much the same there. The single pair above had 408 and 332 ms for two frozen, which was luckier than any of these.
+Each second's p99 in the worst new run, from 24 s on, with freezes from 26 to 30 and from 38 to 42: 29 63 182 50 29 55 161 62 48 55 31 45 44 82 283 54 60 60 264 206 82 69 39 43 43 31 42 44 45 39 43 32 45.

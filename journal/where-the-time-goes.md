@@ -92,3 +92,8 @@ After their return, a subscriber still waited up to 17 s for a partition's next 
    was 2. So fewer wake-ups, packets and hops between threads count for more here than fewer instructions, and a member should use fewer, larger processes.
 2. The tail comes from our own rules for a late node and for admission. A busy host is the usual case on rented machines, so it is one of the cases to meet.
 3. The client library is on the main job's path as much as the node is.
+
+## After the first work on failures (6b3ab8dd2)
+
+**The question.** On one machine, a freeze now costs a quarter of what it did. Do the new rules for admission and for late nodes also hold at the whole peak, on busy hosts? The layout and the method are the same.
+The hosts are not, so 073fec630 runs `pause` on the same machines afterwards.

@@ -1,7 +1,7 @@
 # Periods, copies and archives, with a member frozen
 
 A model that had not written them read `PeriodProof`, `PeriodProver`, `Renewal`, `ArchiveRenewal`, `ExportFollower` and the node's signed word at bdbfdbb20, and then ran the commands. It found no fault.
-Another reader later found one where periods meet a new seat.
+[Another reader](reading-the-growth.md) later found one where periods meet a new seat.
 
 The exchange had four members and two groups, on crowded cores. A topic of 40 partitions lay in both groups, and took 6,000 messages over 72 s.
 
