@@ -96,4 +96,66 @@ After their return, a subscriber still waited up to 17 s for a partition's next 
 ## After the first work on failures (6b3ab8dd2)
 
 **The question.** On one machine, a freeze now costs a quarter of what it did. Do the new rules for admission and for late nodes also hold at the whole peak, on busy hosts? The layout and the method are the same.
-The hosts are not, so 073fec630 runs `pause` on the same machines afterwards.
+The machines are other ones, but their hosts took much the same: 0.40 cores from the middle node and 2.1 from the worst, against 0.38 and 1.9. A run of 073fec630 on them was begun, and given up for lack of time.
+
+| | Acknowledgement p99 | Delivery p50 | p99 | Failed | Changes of leader | Java's CPU for a message, in one member |
+|---|---|---|---|---|---|---|
+| The limit | | 6 ms | | 0 | 0 | 14 us |
+| `peak`, before | 3.9 s | 194 ms | 8.7 s | 0 | 1,325 | 49 us |
+| `peak`, after | 1.2 s | 164 ms | **24 s** | 0 | 1,238 | 49 us |
+| `pause`, before | infinite | 305 ms | infinite | 362,668 | 2,844 | 46 us |
+| `pause`, after | 16.5 s | 212 ms | 32 s | 0 | 1,511 | 45 us |
+
+Neither run had a violation, and the logs were read back. In each, subscribers fell behind by more than the workload's retention, and were shown a gap: 30,649 deliveries in `peak`, and 26,065 in `pause`. The earlier runs had none.
+
+The stages of `peak`, in ms, by each node's middle second:
+
+| Stage | p50: half of the nodes | nine in ten | the last | p99: half of the nodes | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| admission | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| intake | 0.69 | 1.38 | 4.2 | 6.6 | 15.1 | 39 |
+| propose | 19.2 | 33 | 80 | 69 | 152 | 274 |
+| prepare | 16.1 | 36 | 54 | 43 | 109 | 182 |
+| commit | 10.9 | 25 | 26 | 34 | 78 | 111 |
+| certify | 9.3 | 21 | 25 | 26 | 66 | 81 |
+| acknowledge | 2.04 | 6.2 | 10.9 | 10.9 | 28 | 48 |
+| total | 64 | 132 | 222 | 123 | 268 | 403 |
+| deliver | 2.85 | 9.5 | 15.5 | 14.1 | 33 | 57 |
+| peer-inbox | 0.52 | 3.7 | 6.0 | 8.3 | 48 | 94 |
+| peer-send | 0.39 | 1.15 | 1.30 | 5.2 | 18.3 | 30 |
+| sync | 1.66 | 10.1 | 15.5 | 8.9 | 62 | 95 |
+
+What the machines did, in cores out of four:
+
+|  | Nodes: half | nine in ten | the last | Clients: half | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| Idle | 1.04 | 1.41 | 1.54 | 0.38 | 0.75 | 0.93 |
+| Java computes | 1.43 | 1.55 | 1.71 | 1.83 | 1.89 | 1.98 |
+| Java waits for a core | 2.14 | 2.62 | 3.1 | 2.24 | 2.57 | 2.93 |
+| Other programs and the kernel's threads compute | 1.19 | 1.29 | 1.34 | 1.36 | 1.41 | 1.48 |
+| Replicas compute | 0.30 | 0.31 | 0.34 | 0.00 | 0.00 | 0.00 |
+| Replicas wait for a core | 0.34 | 0.41 | 0.46 | 0.00 | 0.00 | 0.00 |
+| Sent, MB/s | 85 | 124 | 173 | 18.0 | 22 | 26 |
+| The disk is busy, % | 14.6 | 18.1 | 22 | 0.37 | 0.62 | 1.11 |
+| The host takes | 0.40 | 1.40 | 2.06 | 0.46 | 0.78 | 1.06 |
+| Written, MB/s | 81 | 89 | 102 | 0.02 | 1.01 | 1.65 |
+
+The nodes that were last:
+
+| Node | p99 in ms | Longest stage | The host takes | Replicas compute | Replicas wait for a core | Sent, MB/s | The disk is busy, % |
+|---|---|---|---|---|---|---|---|
+| 39 | 403 | propose | 2.06 | 0.26 | 0.46 | 24 | 11.6 |
+| 34 | 399 | propose | 2.00 | 0.25 | 0.38 | 3.6 | 11.9 |
+| 37 | 372 | propose | 1.72 | 0.27 | 0.45 | 42 | 12.1 |
+| 33 | 341 | propose | 1.95 | 0.25 | 0.41 | 61 | 14.5 |
+| 40 | 279 | propose | 0.40 | 0.31 | 0.38 | 124 | 13.3 |
+| 35 | 268 | propose | 0.75 | 0.30 | 0.34 | 111 | 14.0 |
+| The others' mean | 137 |  | 0.37 | 0.29 | 0.32 | 89 | 15.2 |
+| Correlation with the rank |  |  | 0.61 | 0.02 | 0.53 | -0.33 | -0.18 |
+
+- **Publishing is better.** No node's middle second waits for admission any more. With one member frozen, the other traffic's p99 was 2.4 s, against 17.7. Two frozen members still left a backlog that had not cleared 32 s after their return.
+- **The delivery's p99 is worse, and its cause is not proven.** Most partitions improved: the worst delivery of nine in ten was under 5.6 s, against 9.1. Three topics of 400 had deliveries above 25 s. The worst of them was the worst or the second in the two earlier runs too.
+  The threads that read backlogs hardly waited for a core, so their new low priority is not the cause. The clients' machines were fuller than before, with 0.38 of a core idle, and a client took 162 us for a message against 155.
+  So the likeliest cause is a subscriber of a busy topic on a client thread that has no rest. Whether the slim frames, or the subscriber's wider window, made that worse is open.
+- **The last nodes were last because of their hosts,** which took 1.7 to 2.1 cores from the four slowest.
+- **What stands in the way.** With these load machines the delivery's p99 probably measures the clients. The next run needs more of them, and the delay of each subscriber in the report. A busy host still changes over a thousand leaders.
