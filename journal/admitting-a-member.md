@@ -67,4 +67,11 @@ The mended scenario passed from four members to six, with a liar and a power cut
 
 `admits_cold` got as far as five members, a recovery among them, and the sixth's catching up, and was then stopped. Encrypted publishes waited up to 196 s after that recovery, which the checker calls a stall. Each topic's wait ended with the `tally topic readers` that gave it a new key, and those commands took 20 to 35 s each on that machine.
 
+On the merged code (6b3ab8dd2), with ten or twelve cores each, both scenarios ran to ten members.
+
+| Scenario | Result |
+|---|---|
+| `admits seed=70805` | **It passed,** with liars at each size, 48 kills of nodes and a recovery. 104,819 publishes were acknowledged, and 588,043 messages read back. The longest wait was 6.8 s. Only Kafka's impatient producer gave up, on 487 records. |
+| `admits_cold seed=70804` | **It failed at its last step.** The scenario reads each member back with that member's own app, and the newcomers are no readers of its encrypted topics. The nodes rightly refused them 138 times, and the checker counts all that they could not read as lacking. It objected to nothing else in 383,989 acknowledgements, and the longest wait was 18 s. So nothing shows yet that the newcomers hold those topics whole. The scenario needs a founder's app for that step. |
+
 The demo got no step for this. It promises seven processes, and an eighth member would add a start, five votes and a restart to a tour that is meant to be short.
