@@ -67,7 +67,7 @@ The mended scenario passed from four members to six, with a liar and a power cut
 
 `admits_cold` got as far as five members, a recovery among them, and the sixth's catching up, and was then stopped. Encrypted publishes waited up to 196 s after that recovery, which the checker calls a stall. Each topic's wait ended with the `tally topic readers` that gave it a new key, and those commands took 20 to 35 s each on that machine.
 
-On the merged code (6b3ab8dd2), with ten or twelve cores each, both scenarios ran to ten members.
+On the merged code (41833d26b), with ten or twelve cores each, both scenarios ran to ten members.
 
 | Scenario | Result |
 |---|---|

@@ -93,7 +93,7 @@ After their return, a subscriber still waited up to 17 s for a partition's next 
 2. The tail comes from our own rules for a late node and for admission. A busy host is the usual case on rented machines, so it is one of the cases to meet.
 3. The client library is on the main job's path as much as the node is.
 
-## After the first work on failures (6b3ab8dd2)
+## After the first work on failures (41833d26b)
 
 **The question.** On one machine, a freeze now costs a quarter of what it did. Do the new rules for admission and for late nodes also hold at the whole peak, on busy hosts? The layout and the method are the same.
 The machines are other ones, but their hosts took much the same: 0.40 cores from the middle node and 2.1 from the worst, against 0.38 and 1.9. A run of 073fec630 on them was begun, and given up for lack of time.

@@ -38,7 +38,7 @@ The promise check's rig ran [a story of its own](reading-the-growth.patch) twice
 | Commit and options | What happened | Result |
 |---|---|---|
 | a075d88eb, `lying=0 steps=asleep+wiped+rebuilt` | One founder was down while the others went from 4 to 7, with no wait between the steps. It returned with the founding roster, and was then needed for the quorum. Next a newcomer lost its disk, and a founder its disk and every later roster. | All rejoined, and the checker found nothing in 65,810 acknowledgements and 517,938 deliveries. **The run failed all the same:** the story had issued no profile for two newcomers, so the last reading of each member never began. The story is mended, and was not run again. |
-| 9b44a0e90, `lying=1 steps=midway+early` | One founder lied. From 4 to 5 all lost their power just after the enactment, and the newcomer its disk and its roster too. Later it lost both again. | No violation in 22,138 acknowledgements, with each honest member read back. |
+| 039b7e0c6, `lying=1 steps=midway+early` | One founder lied. From 4 to 5 all lost their power just after the enactment, and the newcomer its disk and its roster too. Later it lost both again. | No violation in 22,138 acknowledgements, with each honest member read back. |
 
 Kafka's producer with a timeout of 8 s gave up on 109 and 21 records. In the first run 81 of those came before any step, and 28 at the first. No publish of the library failed.
 
