@@ -250,8 +250,9 @@ public final class Simulation {
                             exchange.runUntilExpired(topic, has(Variant.CLOCKS_APART) ? LATER_TRIM_MICROS : 0));
             groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
         }
-        List<SimulatedMachine> rotten =
-                honestMachines().filter(machine -> machine.storage().isRotten()).toList();
+        List<SimulatedMachine> rotten = honestMachines()
+                .filter(machine -> machine.storage().owesARepair())
+                .toList();
         rotten.forEach(exchange::runUntilMended);
         cold.stream().map(RandomColdHistory::watch).toList().forEach(Runnable::run);
         if (has(Variant.COLD) && dice.chance(0.4)) {

@@ -341,6 +341,13 @@ public final class InvariantChecker {
         return plans.lastEntry().getValue().number();
     }
 
+    /** True if the last recovery has kept this batch, but not the certificate that it had before. */
+    public boolean hasLostACertificate(int partition, long height) {
+        return messageRecord
+                .rangesWith(partition, height)
+                .anyMatch(range -> plans.lastEntry().getValue().givesUp(range.certificate()));
+    }
+
     public void onMadeUp(RecoveryPlan plan) {
         madeUpPlans.add(plan);
     }

@@ -73,6 +73,7 @@ public final class SimulatedStorage {
 
     private DiskSpace space = DiskSpace.ENOUGH;
     private boolean isRotten;
+    private boolean hasLackedACertificate;
     private boolean isDamaged;
     private boolean hasLostVotes;
     private boolean knowsOfAmnesia;
@@ -163,13 +164,21 @@ public final class SimulatedStorage {
             onDamageFound(
                     failure,
                     named.find()
-                            && hasExpired(
+                            && isExplained(
                                     new Height(Integer.parseInt(named.group(1)), Long.parseLong(named.group(2)) - 1)));
         }
     }
 
     void onDamageWaiting(List<Height> places) {
-        onDamageFound(places.toString(), places.stream().allMatch(this::hasExpired));
+        onDamageFound(places.toString(), places.stream().allMatch(this::isExplained));
+    }
+
+    /** A segment is of no use once a recovery has given up its certificate. The node must then fetch another, as after rot. */
+    private boolean isExplained(Height after) {
+        boolean lacksACertificate =
+                bucket != null && context.checker().hasLostACertificate(after.partition(), after.height() + 1);
+        hasLackedACertificate |= lacksACertificate;
+        return lacksACertificate || hasExpired(after);
     }
 
     /** An old disk or resume point has an old trim point, and the object store has deleted what has expired since. */
@@ -182,8 +191,8 @@ public final class SimulatedStorage {
                                 record.trimmedHeights(after.partition()), record.lostTrimmedHeights(after.partition()));
     }
 
-    private void onDamageFound(String damage, boolean hasExpired) {
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten || hasExpired, () -> name + " found: " + damage);
+    private void onDamageFound(String damage, boolean isExplained) {
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten || isExplained, () -> name + " found: " + damage);
         world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
     }
 
@@ -488,6 +497,10 @@ public final class SimulatedStorage {
     public void markRecovered() {
         isDamaged = false;
         hasLostVotes = false;
+    }
+
+    public boolean owesARepair() {
+        return isRotten || hasLackedACertificate;
     }
 
     public boolean isRotten() {

@@ -205,6 +205,15 @@ public final class MessageRecord {
         return Collections.unmodifiableList(certified.getOrDefault(partition, List.of()));
     }
 
+    /** The pieces, of any branch, in which this batch of the partition's log was certified. */
+    public Stream<CertifiedRange> rangesWith(int partition, long height) {
+        return everCertified.stream()
+                .filter(range -> range.partition() == partition
+                        && range.batches().stream()
+                                .anyMatch(batch ->
+                                        batch.height() == height && isCertified(partition, height, batch.hash())));
+    }
+
     /** The true date at which the batch was first proposed. */
     public long firstSeenMillis(Batch batch) {
         return firstSeenMillis.getOrDefault(batch.hash(), world.trueDateMillis());
