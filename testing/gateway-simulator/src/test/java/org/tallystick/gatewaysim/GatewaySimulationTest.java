@@ -2,8 +2,6 @@ package org.tallystick.gatewaysim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationTargetException;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,8 +10,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** For other seeds, set {@code -Dseeds=7,100..200}. With {@code -Dtrace}, it prints every message and fault. */
 class GatewaySimulationTest {
-    private static final ClassLoader LOADER = new SimulatingLoader();
-
     static LongStream seeds() {
         return Stream.of(System.getProperty("seeds", "1..12").split(",", -1))
                 .map(range -> range.split("[.][.]", -1))
@@ -57,13 +53,6 @@ class GatewaySimulationTest {
     }
 
     private static long run(Class<?> story, long seed) throws Throwable {
-        Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;
-        try {
-            return (long) LOADER.loadClass(story.getName())
-                    .getMethod("run", long.class, Consumer.class)
-                    .invoke(null, seed, trace);
-        } catch (InvocationTargetException e) {
-            throw e.getTargetException();
-        }
+        return GatewayTraces.run(story, seed, System.getProperty("trace") == null ? null : System.out::println);
     }
 }
