@@ -4,8 +4,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.app.TopicPolicy;
 import org.tallystick.gateway.wire.LoginPolicy;
-import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.roster.Address;
 
 /**

@@ -9,7 +9,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.groups.ReadingConnection;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 
 /** What one connection's questions for a coordinator show: whose it is, and whether its client reads on it. Only its thread calls it. */
 final class GroupOfAConnection {
@@ -44,13 +44,9 @@ final class GroupOfAConnection {
         return awaitingAQuestion.getLast();
     }
 
-    /**
-     * P8: kafkajs stops if it is hung up on at that question. Unlike the others without a name, it sends further requests between two. kcat
-     * stops if it loses the only broker that it knows.
-     */
+    /** P8: of the clients without a name, only kafkajs sends further requests between two such questions. */
     boolean isToBeHungUpOn(ClientSoftware software) {
-        return ++referrals > 1
-                || (software != ClientSoftware.UNNAMED && (hasAskedForBrokers || software == ClientSoftware.JAVA));
+        return ++referrals > 1 || software.bearsAHangUp(hasAskedForBrokers);
     }
 
     void onOtherRequest(AbstractRequest request) {
@@ -82,6 +78,6 @@ final class GroupOfAConnection {
     ReadingConnection asAReader(ClientSoftware software, boolean hasJoined) {
         return group == null
                 ? null
-                : new ReadingConnection(group, connection, hasJoined && software == ClientSoftware.UNNAMED);
+                : new ReadingConnection(group, connection, hasJoined && software.mayFetchElsewhere());
     }
 }

@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallystick.gateway.app.TopicPolicy;
 import org.tallystick.gateway.wire.LoginPolicy;
-import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.gateway.wire.Users;
 import org.tallystick.ledger.roster.Address;
 

@@ -28,7 +28,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.tallystick.client.SimulatedClients;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;

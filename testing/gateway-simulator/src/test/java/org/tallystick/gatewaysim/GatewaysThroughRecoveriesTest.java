@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 
 /** The members go back to their backups while a gateway runs. */
 class GatewaysThroughRecoveriesTest extends GatewayStory {

@@ -10,7 +10,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.simulator.world.World;
 
 /** P8: a client that is shown other brokers on each connection can keep a leader that is in no list. */

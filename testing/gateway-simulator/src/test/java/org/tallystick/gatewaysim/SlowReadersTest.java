@@ -11,7 +11,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.simulator.world.World;
 
 /** Requests and consumers that take their time. */

@@ -25,7 +25,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.Register;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.roster.Address;

@@ -24,11 +24,10 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.tallystick.client.Register;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.gateway.produce.ProduceHandler;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
@@ -68,7 +67,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
      */
     public static ClusterMetadata shownTo(
             ClientSoftware software, AbstractRequest request, Address leader, List<Address> standbys) {
-        boolean isLeaderZero = software == ClientSoftware.UNNAMED && mayShareKafkajssCoordinator(request);
+        boolean isLeaderZero = software.mayKnowOneBrokerOnly() && mayShareKafkajssCoordinator(request);
         boolean isAlone =
                 isLeaderZero && request instanceof MetadataRequest && request.version() == METADATA_VERSION_OF_KAFKAJS;
         Node first = isLeaderZero ? new Node(0, leader.host(), leader.port()) : brokerAt(leader);
@@ -289,8 +288,8 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
 
     public FindCoordinatorResponseData coordinator(FindCoordinatorRequest request) {
         boolean isGroup = request.data().keyType() == FindCoordinatorRequest.CoordinatorType.GROUP.id();
-        short code = isGroup ? Errors.NONE.code() : KafkaErrors.codeOf(ProduceHandler.noTransactions());
-        String message = isGroup ? null : ProduceHandler.noTransactions().getMessage();
+        short code = isGroup ? Errors.NONE.code() : KafkaErrors.codeOf(KafkaErrors.noTransactions());
+        String message = isGroup ? null : KafkaErrors.noTransactions().getMessage();
         if (request.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
             return new FindCoordinatorResponseData()
                     .setErrorCode(code)

@@ -9,8 +9,8 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartit
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.GrowTopic;

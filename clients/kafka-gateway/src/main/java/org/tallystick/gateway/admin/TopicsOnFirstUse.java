@@ -11,9 +11,9 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.Failure;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Creates the topics that one app's clients ask for, if the operator wants that. The members' rules for new topics hold. Thread-safe. */

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 
 /**
  * The date by which a gateway forgets what it knows of producers. P4: one that forgot too soon would take a retry for a new batch.

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.tallystick.gateway.wire.KnownTopics;
+import org.tallystick.gateway.app.KnownTopics;
 import org.tallystick.ledger.roster.Address;
 
 /**

@@ -13,7 +13,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.ledger.log.Limits;
 
 /** A subscriber that fills some of a connection's {@link PartitionBuffer}s. They are paused together. Apart from the handler, the connection's thread does all. */

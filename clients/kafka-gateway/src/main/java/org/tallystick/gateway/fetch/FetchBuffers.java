@@ -24,11 +24,11 @@ import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.GroupWaits;
+import org.tallystick.gateway.app.QuorumContact;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
-import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.ledger.log.Limits;
 
 /**

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.GroupWaits;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.log.Limits;
 

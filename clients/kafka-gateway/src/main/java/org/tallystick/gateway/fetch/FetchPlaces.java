@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.KafkaSpan.Outcome;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 
 /** Finds where in the log a fetch begins, or Kafka's error for its offset. */
 final class FetchPlaces {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
-import org.tallystick.gateway.wire.TimestampLead;
-import org.tallystick.gateway.wire.VerifiedHeaders;
+import org.tallystick.gateway.app.TimestampLead;
+import org.tallystick.gateway.app.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 

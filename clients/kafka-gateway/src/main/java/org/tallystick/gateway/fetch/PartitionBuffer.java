@@ -11,8 +11,8 @@ import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
-import org.tallystick.gateway.wire.QuorumContact;
-import org.tallystick.gateway.wire.TimestampLead;
+import org.tallystick.gateway.app.QuorumContact;
+import org.tallystick.gateway.app.TimestampLead;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.LevelRule;
 

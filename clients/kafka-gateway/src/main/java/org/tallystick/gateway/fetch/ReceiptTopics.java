@@ -14,8 +14,8 @@ import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.VerifiedHeaders;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.VerifiedHeaders;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
 public final class ReceiptTopics {

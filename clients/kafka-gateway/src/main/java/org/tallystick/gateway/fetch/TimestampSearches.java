@@ -18,10 +18,10 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.TimestampLead;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
-import org.tallystick.gateway.wire.TimestampLead;
 
 /**
  * Finds the first record whose own timestamp is not before a time, or is the largest. The log has no index of those, and a member's word would prove

@@ -11,10 +11,10 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.LastRecoveries;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.LastRecoveries;
 
 /**
  * Translates between the {@link KafkaOffsets} that groups commit, and what is stored: the log's offset, with the recovery whose log it is of.

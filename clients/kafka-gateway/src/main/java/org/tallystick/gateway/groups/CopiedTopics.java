@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallystick.client.positions.TableNote;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 
 /** Stores which topics get copies from elsewhere. No record fails because that cannot be stored. Only the coordinator's thread calls it. */
 final class CopiedTopics {

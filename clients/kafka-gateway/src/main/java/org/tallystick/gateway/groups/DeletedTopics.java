@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Topic;
 
 /** Ends groups' offsets with their topics. Only the governance log's proof of a deletion counts, and no name is used again. Thread-safe. */

@@ -22,13 +22,13 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.TableNote;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.LastRecoveries;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
+import org.tallystick.gateway.habits.MirrorMakerIds;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.LastRecoveries;
-import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.TableNote;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.Beginnings.Beginning;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Topic;
 
 /**

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.KafkaLease;
 import org.tallystick.client.KafkaLease.Reading;
 import org.tallystick.client.Register.Version;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 
 /**
  * Keeps the app's {@link KafkaLease}. A group takes a topic before a member is given partitions of it, and holds it until an assignment

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.tallystick.client.positions.CopyNotes;
 import org.tallystick.client.positions.TableNote;
-import org.tallystick.gateway.wire.MirrorMakerIds;
+import org.tallystick.gateway.habits.MirrorMakerIds;
 
 /**
  * Stores which groups MirrorMaker moves. One whose client IDs {@link MirrorMakerIds} does not know shows itself by asking for its topic of

@@ -30,11 +30,11 @@ import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.CopyNotes;
 import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.positions.TableNote;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */

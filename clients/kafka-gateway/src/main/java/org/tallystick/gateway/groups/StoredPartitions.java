@@ -12,11 +12,11 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.KafkaPartitions;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.gateway.wire.KafkaPartitions;
 
 /** Positions are stored under the exchange's numbers of their partitions, which native readers share. See {@link KafkaPartitions}. Thread-safe. */
 final class StoredPartitions {

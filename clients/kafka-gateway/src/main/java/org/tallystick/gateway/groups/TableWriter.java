@@ -28,9 +28,9 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.positions.TableNote;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**

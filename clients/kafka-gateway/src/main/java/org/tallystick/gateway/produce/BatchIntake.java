@@ -8,10 +8,11 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.app.TimestampLead;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.MemoryShare;
-import org.tallystick.gateway.wire.TimestampLead;
 
 /**
  * Unpacks one connection's batches, one at a time, as fast as its user's allowance and memory let it. P2: it waits for those, since a

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.utils.Utils;
 import org.tallystick.client.model.Content;
-import org.tallystick.gateway.wire.TopicPolicy;
+import org.tallystick.gateway.app.TopicPolicy;
 import org.tallystick.ledger.governance.Topic;
 
 /** Connect and MirrorMaker publish their connectors' settings as they are. Nothing marks a setting as secret, so all are kept out of plain topics. */

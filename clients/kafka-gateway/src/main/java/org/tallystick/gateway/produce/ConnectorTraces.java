@@ -10,7 +10,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.utils.Utils;
 import org.tallystick.client.model.Content;
-import org.tallystick.gateway.wire.TopicPolicy;
+import org.tallystick.gateway.app.TopicPolicy;
 import org.tallystick.ledger.governance.Topic;
 
 /**

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.KafkaPartitions;
 import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.gateway.wire.KafkaPartitions;
 import org.tallystick.ledger.governance.CreateTopic;
 
 /**

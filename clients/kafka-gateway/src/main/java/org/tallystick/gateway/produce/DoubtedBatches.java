@@ -1,8 +1,9 @@
 package org.tallystick.gateway.produce;
 
 import org.apache.kafka.common.errors.UnknownServerException;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.batch.RecentBatches;
 import org.tallystick.gateway.claim.RecoveryDoubt;
-import org.tallystick.gateway.wire.ClientSoftware;
 
 /**
  * P4, P8: fails one producer's batches in one partition for as long as they may be logged under a run that a recovery has lost.
@@ -56,7 +57,7 @@ final class DoubtedBatches {
     void onLoggedAsNew(IncomingBatch batch) {
         logged = batch.epoch() == loggedEpoch ? logged + 1 : 1;
         loggedEpoch = batch.epoch();
-        isOver |= logged >= LOGGED_IN_A_ROW && batch.sender() != ClientSoftware.UNNAMED;
+        isOver |= logged >= LOGGED_IN_A_ROW && !batch.sender().mayLendItsNumbers();
     }
 
     /** It must not be of an earlier epoch than the batch before. */

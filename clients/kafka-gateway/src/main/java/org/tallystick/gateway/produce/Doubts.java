@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.kafkajs.MovedRetries;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 

@@ -15,9 +15,10 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.app.VerifiedHeaders;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.batch.RecentBatches;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.SliceProof;
 
@@ -208,7 +209,7 @@ final class EarlierEpoch {
          */
         int indexIn(ClientException conflict) {
             int logged = conflict.recordHashes().size();
-            if (batch.sender() == ClientSoftware.JAVA) {
+            if (batch.sender().renumbersWholeBatches()) {
                 return logged <= records.size() && beginsAt(0, conflict) ? 0 : -1;
             }
             return IntStream.range(0, logged)

@@ -1,6 +1,6 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.batch.IncomingBatch;
 
 /**
  * The number at which a producer goes on in a partition if no run tells that. As with Kafka, it is the first that arrives in the epoch.
@@ -14,7 +14,7 @@ final class FirstSequence {
     private boolean hasComeTwice;
 
     FirstSequence(IncomingBatch first) {
-        this.mayComeOutOfOrder = first.sender() == ClientSoftware.JAVA;
+        this.mayComeOutOfOrder = first.sender().mayOvertakeAtANewLeader();
         this.sequence = first.firstSequence();
     }
 

@@ -21,14 +21,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.batch.RecentBatches;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.Marks;
 import org.tallystick.gateway.claim.RecoveryDoubt;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.kafkajs.AbandonedNumbers;
+import org.tallystick.gateway.kafkajs.MovedRetries;
+import org.tallystick.gateway.kafkajs.TriedStamps;
 import org.tallystick.gateway.produce.StoredRuns.Pair;
-import org.tallystick.gateway.wire.ClientSoftware;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Right;
@@ -109,9 +113,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                     : CompletableFuture.failedFuture(noRoom());
             CompletableFuture<List<Receipt>> outcome = part.conclude(state.publish(batch, ready, part, ids.nowMillis()))
                     .exceptionallyCompose(this::failAsTheHolder);
-            // The Java client renumbers one partition only, and does not say when it has given a batch
-            // up.
-            if (batch.sender() != ClientSoftware.JAVA) {
+            if (!batch.sender().renumbersOnePartitionUnasked()) {
                 outcome = doubts.putOffIfEarly(partition, batch, outcome, answered)
                         .exceptionallyCompose(state::failInDoubt);
             }
@@ -216,10 +218,9 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         return stored.store(new Pair(producer.producerId, producer.partition), producer.epoch(), run, lateUpTo);
     }
 
-    /** Of the clients that are tested, only kafkajs stamps a retry anew, and it gives no name. */
     @Override
     public CompletableFuture<Void> storeStamp(TopicPartition partition, Topic topic, IncomingBatch batch) {
-        return batch.sender() != ClientSoftware.UNNAMED || app.allows(topic, Right.READ)
+        return !batch.sender().mayChangeARetry() || app.allows(topic, Right.READ)
                 ? CompletableFuture.completedFuture(null)
                 : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, ids.nowMillis()));
     }

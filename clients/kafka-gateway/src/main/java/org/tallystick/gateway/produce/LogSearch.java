@@ -12,7 +12,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
 

@@ -15,9 +15,10 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.QuorumCheck;
+import org.tallystick.gateway.batch.BatchOutcome;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.gateway.wire.QuorumCheck;
 import org.tallystick.ledger.log.PublisherId;
 
 /**

@@ -15,7 +15,6 @@ import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -30,18 +29,25 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.app.GroupWaits;
+import org.tallystick.gateway.app.PlainCopies;
+import org.tallystick.gateway.app.QuorumCheck;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.batch.MissingKeys;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
+import org.tallystick.gateway.habits.UnnamedLibrary;
+import org.tallystick.gateway.kafkajs.LateRequests;
+import org.tallystick.gateway.kafkajs.ListingOrder;
+import org.tallystick.gateway.kafkajs.MovedKeys;
+import org.tallystick.gateway.kafkajs.MovedRetries;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
-import org.tallystick.gateway.wire.PlainCopies;
-import org.tallystick.gateway.wire.QuorumCheck;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
@@ -52,12 +58,6 @@ import org.tallystick.ledger.roster.Names;
 public final class ProduceHandler {
     private static final int MAX_PARTITIONS = 16_384;
     static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** The Java client knows this value alone. */
-    private static final long UNKNOWN_OFFSET = -1;
-
-    /** Other clients count on from whatever they are given, so theirs stays negative over the largest batch. */
-    private static final long UNKNOWN_OFFSETS = -1_000_000;
 
     /** What the batches of one request share. */
     private record Call(
@@ -113,17 +113,12 @@ public final class ProduceHandler {
         return UnnamedLibrary.of(request, clientId) == UnnamedLibrary.KAFKAJS;
     }
 
-    public static ApiException noTransactions() {
-        // The one error at which every client gives up at once.
-        return new TransactionalIdAuthorizationException(
-                "Tallystick has no transactions. Remove transactional.id: an idempotent producer is exactly-once in each partition.");
-    }
-
     /** The ID means nothing until the producer first sends, so nothing is stored. */
     public CompletableFuture<InitProducerIdResponseData> newProducerId(InitProducerIdRequest request) {
         var response = new InitProducerIdResponseData();
         return request.data().transactionalId() != null
-                ? CompletableFuture.completedFuture(response.setErrorCode(KafkaErrors.codeOf(noTransactions())))
+                ? CompletableFuture.completedFuture(
+                        response.setErrorCode(KafkaErrors.codeOf(KafkaErrors.noTransactions())))
                 : claim.newProducerId()
                         .thenApply(id -> response.setProducerId(id).setProducerEpoch((short) 0));
     }
@@ -219,7 +214,7 @@ public final class ProduceHandler {
         }
 
         private CompletableFuture<PartitionProduceResponse> answer(String topic, PartitionProduceData part, Call call) {
-            long unknown = call.software == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
+            long unknown = call.software.unknownOffset();
             var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
             var answered = new CompletableFuture<Errors>();
             CompletableFuture<Destination> destination =
@@ -256,7 +251,7 @@ public final class ProduceHandler {
                     .whenComplete((_, _) -> intake.release(bytes))
                     .thenCompose(logged -> baseOffsetOf(logged, count));
             // P4: any other producer's retry could be logged as well, so it is given all of its time.
-            return batch.isIdempotent() && batch.sender() != ClientSoftware.UNNAMED
+            return batch.isIdempotent() && !batch.sender().mayChangeARetry()
                     ? waits.unlessSilent(
                             to.topic(),
                             to.index(),
@@ -391,7 +386,7 @@ public final class ProduceHandler {
      */
     private CompletableFuture<Void> awaitQuorum(int group, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
         QuorumCheck quorum = app.quorumOf(group, thread);
-        return batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
+        return batch.sender().resendsInReverse() && !batch.isIdempotent()
                 ? quorum.confirmUnless(deadline::hasPassed)
                 : waits.unlessSilent(group, quorum.confirm(), QuorumCheck::notSent);
     }
@@ -418,7 +413,7 @@ public final class ProduceHandler {
             Call call,
             CompletableFuture<Errors> answered) {
         var partition = new TopicPartition(to.topic(), to.index());
-        if (batch.sender() == ClientSoftware.UNNAMED) {
+        if (batch.sender().mayChangeARetry()) {
             return idempotent.publish(
                     partition, batch, call.moves.add(partition, to.kafkas(), batch, allowed), call.whole, answered);
         }

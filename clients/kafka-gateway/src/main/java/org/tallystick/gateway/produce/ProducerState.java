@@ -18,9 +18,14 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.BatchOutcome;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.batch.MissingKeys;
+import org.tallystick.gateway.batch.PinnedBatch;
+import org.tallystick.gateway.batch.RecentBatches;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.RecoveryDoubt;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.kafkajs.Tries;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
@@ -47,7 +52,7 @@ final class ProducerState {
          */
         CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
 
-        /** Completes once the next gateway could learn the timestamp of this try, from the log or from {@link TriedStamps}. */
+        /** Completes once the next gateway could learn the timestamp of this try, from the log or from {@code TriedStamps}. */
         CompletableFuture<Void> storeStamp(TopicPartition partition, Topic topic, IncomingBatch batch);
 
         List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
@@ -274,7 +279,7 @@ final class ProducerState {
                 : Futures.on(thread, stored.forgottenRuns().requireNotLogged(topic, partition, batch, nowMillis));
     }
 
-    /** See {@link AbandonedNumbers}. */
+    /** See {@code AbandonedNumbers}. */
     void abandonFrom(int sequence) {
         abandonedSequence = sequence;
     }
@@ -565,7 +570,7 @@ final class ProducerState {
     }
 
     private long hashOf(SequenceRun run, long position, IncomingBatch batch, int from, int to) {
-        return batch.sender() == ClientSoftware.UNNAMED && (mayTrimSoon || run.tries.isMarked)
+        return batch.sender().mayLendItsNumbers() && (mayTrimSoon || run.tries.isMarked)
                 ? Tries.hashOf(position, batch.contents().subList(from, to), arrivalByItsClock(batch))
                 : Tries.NONE;
     }
@@ -586,7 +591,7 @@ final class ProducerState {
 
     /** P1: kafkajs passes the numbers of a batch that it has given up to its next one. */
     private static boolean mayBeAnothers(SequenceRun run, long position, IncomingBatch batch) {
-        return batch.sender() == ClientSoftware.UNNAMED
+        return batch.sender().mayLendItsNumbers()
                 && !run.isContested()
                 && (!run.isCertain() || position < run.sentUpTo());
     }
@@ -670,7 +675,7 @@ final class ProducerState {
         }
         requireNotLoggedAfterALostTakeover(batch);
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
-            run.tries.isMarked = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon;
+            run.tries.isMarked = batch.sender().mayLendItsNumbers() && mayTrimSoon;
             int end = batch.contents().size();
             long hash = hashOf(run, position, batch, index, end);
             CompletableFuture<Void> begun = storeNew(run);
@@ -767,9 +772,9 @@ final class ProducerState {
                         boolean isTrimmed = outcome.receipts().size() < outcome.logged();
                         // P1: no fence stops numbers that are used, even if a lost successor has used them.
                         boolean mayBeLostTry = isTrimmed
-                                && batch.sender() == ClientSoftware.UNNAMED
+                                && batch.sender().mayLendItsNumbers()
                                 && stored.mayHaveLostTriesOf(producerId);
-                        if (attempt != null && batch.sender() != ClientSoftware.UNNAMED) {
+                        if (attempt != null && !batch.sender().mayLendItsNumbers()) {
                             attempt.onNumbersLogged(isTrimmed);
                         }
                         if (mayBeLostTry) {
@@ -803,7 +808,7 @@ final class ProducerState {
     /** P1: trimmed numbers may have been a successor's. A batch that has no mark to write has not looked for one yet. */
     private CompletableFuture<BatchOutcome> onceTriesAreKnown(IncomingBatch batch, BatchOutcome outcome) {
         boolean isTrimmed = outcome.error() == null && outcome.receipts().size() < outcome.logged();
-        return isTrimmed && batch.sender() == ClientSoftware.UNNAMED
+        return isTrimmed && batch.sender().mayLendItsNumbers()
                 ? stored.whenRecoveriesAreKnown().thenApply(_ -> outcome)
                 : CompletableFuture.completedFuture(outcome);
     }

@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 

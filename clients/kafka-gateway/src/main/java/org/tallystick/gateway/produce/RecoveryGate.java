@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.RecoveryLimit;
+import org.tallystick.gateway.batch.BatchOutcome;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 

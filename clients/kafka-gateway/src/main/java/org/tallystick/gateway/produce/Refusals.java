@@ -7,6 +7,7 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.batch.IncomingBatch;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**

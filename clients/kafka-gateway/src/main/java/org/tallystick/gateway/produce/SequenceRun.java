@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.kafkajs.Tries;
 
 /**
  * A stretch of one Kafka producer's records in one partition, and the sequence numbers of one publisher ID that they take.

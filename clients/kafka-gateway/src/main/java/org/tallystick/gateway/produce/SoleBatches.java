@@ -5,13 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.batch.RecentBatches;
 
 /**
  * The last batches of one producer's epoch, and whether each is the only one that the log can hold under its numbers.
  *
  * <p>P1: of trimmed numbers the log shows only that they were used. librdkafka before 1.9 numbers a partition's records from 0 again, in
  * the same epoch, if that partition has been missing from an answer. So a batch under trimmed numbers is acknowledged only if it is known
- * to be the one that took them. {@link Tries} does the same for clients that change a batch between its tries. The producer's thread does all.
+ * to be the one that took them. {@code Tries} does the same for clients that change a batch between its tries. The producer's thread does all.
  */
 final class SoleBatches {
     /** A batch has two parts if its ID expired in between. */

@@ -13,7 +13,8 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.kafkajs.MovedRetries;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 
@@ -95,7 +96,7 @@ final class WholeRequest {
         parts.add(part);
         // A second batch for one partition stands behind the first, which therefore cannot wait for it.
         comparisons.putIfAbsent(partition, part.compared);
-        lendsNumbersOfKeys |= batch.sender() == ClientSoftware.UNNAMED
+        lendsNumbersOfKeys |= batch.sender().mayLendItsNumbers()
                 && batch.contents().stream().anyMatch(content -> content.key() != null);
         return part.started.thenCompose(publish);
     }

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.ledger.log.Limits;
 
 /** One Kafka client's connection. Requests are worked on side by side, and answered in the order in which they came. */

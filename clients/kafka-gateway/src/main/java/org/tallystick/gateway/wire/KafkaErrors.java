@@ -4,6 +4,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,5 +75,11 @@ public final class KafkaErrors {
                     CLOSED -> Errors.REQUEST_TIMED_OUT;
             default -> Errors.UNKNOWN_SERVER_ERROR;
         };
+    }
+
+    public static ApiException noTransactions() {
+        // The one error at which every client gives up at once.
+        return new TransactionalIdAuthorizationException(
+                "Tallystick has no transactions. Remove transactional.id: an idempotent producer is exactly-once in each partition.");
     }
 }

@@ -6,6 +6,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.habits.ClientSoftware;
 
 /** Answers the requests of one connection that has logged in. It is called on that connection's thread. */
 public interface RequestHandler {

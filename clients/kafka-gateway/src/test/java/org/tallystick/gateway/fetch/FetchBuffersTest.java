@@ -10,7 +10,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.roster.AppId;

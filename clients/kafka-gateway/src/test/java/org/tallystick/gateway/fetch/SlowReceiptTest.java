@@ -17,7 +17,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.ledger.roster.AppId;
 
 /** P5: among members that do not answer, a receipt's look-up can outlast any one fetch. */

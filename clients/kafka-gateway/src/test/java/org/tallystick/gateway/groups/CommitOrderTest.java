@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 
 class CommitOrderTest {

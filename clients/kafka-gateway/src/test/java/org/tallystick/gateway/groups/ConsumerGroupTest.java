@@ -9,8 +9,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.AmpleMemory;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 
 class ConsumerGroupTest {

@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.batch.IncomingBatch;
 import org.tallystick.gateway.claim.RecoveryDoubt;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.habits.ClientSoftware;
 
 /** Batches 1 to 5 were in flight at the recovery, and may be logged. */
 class DoubtedBatchesTest {

@@ -9,6 +9,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.kafkajs.MovedRetries;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 class DoubtsTest {

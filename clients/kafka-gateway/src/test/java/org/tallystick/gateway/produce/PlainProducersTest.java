@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.IncomingBatch;
 import org.tallystick.ledger.log.Limits;
 
 class PlainProducersTest {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.IncomingBatch;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.batch.BatchOutcome;
 
 /** A search after recovery 1 has let a record through, which is still under way when recovery 2 comes. */
 class RecoveryGateTest implements RecoveryGate.Holder {

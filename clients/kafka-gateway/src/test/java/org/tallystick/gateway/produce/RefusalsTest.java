@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.batch.IncomingBatch;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /** librdkafka raises its epoch when a batch is called out of order, or stops for good if it has retried that batch. */

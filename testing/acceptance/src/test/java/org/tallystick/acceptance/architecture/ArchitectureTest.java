@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.ledger.crypto.SigningKey;
 
 /** The rules of docs/architecture.md that the compiler cannot check. */
@@ -149,6 +151,23 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(packagesOf(forbidden))
                 .check(CODE);
+    }
+
+    @Test
+    void theGatewaysPackagesFormLayers() {
+        slices().matching("org.tallystick.gateway.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CODE);
+    }
+
+    /** A connection and a batch begin with no name. */
+    @Test
+    void theGatewaysRulesAskForAHabitAndNotForAClient() {
+        assertThat(CODE.get(ClientSoftware.class).getFieldAccessesToSelf().stream()
+                        .map(access -> access.getOriginOwner().getSimpleName())
+                        .distinct())
+                .containsExactlyInAnyOrder("ClientSoftware", "KafkaConnection", "IncomingBatch");
     }
 
     @Test

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.roster.Address;
 

@@ -33,6 +33,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.simulator.world.SimulatedMembers;
