@@ -1,6 +1,7 @@
 package org.tallystick.bench.folder;
 
 import java.util.List;
+import java.util.Map;
 import org.tallystick.bench.broker.MemberUse;
 
 /**
@@ -8,6 +9,8 @@ import org.tallystick.bench.broker.MemberUse;
  *
  * @param cutMicros messages intended from this time on were not part of the run
  * @param lateness by second of intended time: how late messages were first offered, where the library was not to blame
+ * @param threads what each used in a second, on average from the end of the warm-up to the end of the load
+ * @param threadsOfSubscribers for each that got a message, the thread that gave it the first
  * @param ends by partition, the offset after the highest that this process saw
  * @param errors the first few that the client library reported
  */
@@ -17,6 +20,8 @@ public record LoadResult(
         Counts counts,
         List<String> lateness,
         List<Second> seconds,
+        Map<String, ThreadUse> threads,
+        Map<Integer, String> threadsOfSubscribers,
         long[] ends,
         List<Gap> gaps,
         List<Late> late,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -23,6 +24,7 @@ import org.tallystick.bench.folder.LoadStatus;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.StreamPlan;
@@ -168,10 +170,18 @@ public final class LoadProcess {
         var seconds = new ArrayList<LoadResult.Second>();
         clock.sleepUntil(0);
         usage.sample();
+        int warmup = (int) layout.workload().warmup();
+        Map<String, ThreadUse> atWarmup = usage.threadTotals();
+        Map<String, ThreadUse> threadUse = Map.of();
         for (long due = STATUS_MICROS; !clock.isOver(); due += STATUS_MICROS) {
             clock.sleepUntil(Math.min(due, clock.endMicros()));
             if (due % 1_000_000 == 0 || clock.isOver()) {
                 seconds.add(usage.sample());
+                if (seconds.size() <= warmup) {
+                    atWarmup = usage.threadTotals();
+                } else if (seconds.size() <= layout.workload().seconds()) {
+                    threadUse = usage.threadsSince(atWarmup, seconds.size() - warmup);
+                }
             }
             exchangeFiles(clock, seen);
             // Throws what made a driver fail.
@@ -181,7 +191,7 @@ public final class LoadProcess {
         // Closed first, so that the result is no older than the history.
         seen.close();
         seen.drain.await(clock, layout.workload());
-        return seen.result(clock, lateness(), seconds, clients.memberUses());
+        return seen.result(clock, lateness(), seconds, threadUse, clients.memberUses());
     }
 
     /** The clients may have taken every file for a moment. That belongs in the report, and must not end the run. */

@@ -13,7 +13,7 @@ import org.tallystick.bench.workload.Workload;
 
 /** The clients of one load process. */
 record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
-    /** Publishers are dealt out busiest first, so that a cohort's processes get about the same number and load. */
+    /** Clients are dealt out busiest first, so that a cohort's processes get about the same number and load. */
     static LoadShare of(RunLayout layout, List<Cohort> cohorts, int process) {
         int hand = process;
         for (Cohort cohort : cohorts) {
@@ -23,10 +23,10 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
                         .sorted(Comparator.comparingDouble(PublisherPlan::peakRate)
                                 .reversed())
                         .toList();
-                // A backlog keeps a thread busy. In their own order, all copies of the busiest topic could meet on one.
+                // In their own order, all copies of the busiest topic could meet in one process, or on one thread.
                 List<SubscriberPlan> subscribers = layout.subscribers().stream()
                         .filter(cohort::holds)
-                        .sorted(Comparator.comparingDouble(each -> each.isLive() ? 0 : -layout.expectedMessages(each)))
+                        .sorted(Comparator.comparingDouble(each -> -layout.expectedMessages(each)))
                         .toList();
                 return new LoadShare(
                         deal(busiestFirst, PublisherPlan::identity, hand, cohort.processes()),

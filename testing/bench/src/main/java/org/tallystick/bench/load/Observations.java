@@ -3,7 +3,9 @@ package org.tallystick.bench.load;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -15,6 +17,7 @@ import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RowFile;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.bench.schedule.Payload;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.Recorder;
@@ -30,6 +33,7 @@ final class Observations implements AutoCloseable {
     /** Rows of subscriber, partition, publisher, intended time and latency. */
     final RowFile deliveries;
 
+    final Map<Integer, String> threadsOfSubscribers = new ConcurrentHashMap<>();
     final Drain drain = new Drain();
     final LongAdder acknowledged = new LongAdder();
     final LongAdder recordingNanos = new LongAdder();
@@ -99,7 +103,11 @@ final class Observations implements AutoCloseable {
     }
 
     synchronized LoadResult result(
-            RunClock clock, List<String> lateness, List<LoadResult.Second> seconds, List<MemberUse> uses) {
+            RunClock clock,
+            List<String> lateness,
+            List<LoadResult.Second> seconds,
+            Map<String, ThreadUse> threads,
+            List<MemberUse> uses) {
         long offsetMicros = clock.micros() - System.nanoTime() / 1000;
         return new LoadResult(
                 clock.cutMicros(),
@@ -114,6 +122,8 @@ final class Observations implements AutoCloseable {
                         resendsAcknowledged.sum()),
                 lateness,
                 seconds,
+                threads,
+                Map.copyOf(threadsOfSubscribers),
                 IntStream.range(0, ends.length()).mapToLong(ends::get).toArray(),
                 List.copyOf(gaps),
                 drain.result(),

@@ -4,8 +4,11 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.tallystick.bench.folder.LoadResult;
+import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.bench.machine.CoreWaits;
 import org.tallystick.bench.machine.ProcessUsage;
 
@@ -23,6 +26,19 @@ final class OwnUsage {
     OwnUsage(List<Thread> drivers, LongAdder recordingNanos) {
         this.drivers = drivers;
         this.recordingNanos = recordingNanos;
+    }
+
+    /** What each thread had used in all at the last sample. */
+    Map<String, ThreadUse> threadTotals() {
+        return waits.totals();
+    }
+
+    /** What each thread has used in a second, between the sample at which it had these totals and the last. */
+    Map<String, ThreadUse> threadsSince(Map<String, ThreadUse> totals, double seconds) {
+        var shares = new TreeMap<>(threadTotals());
+        shares.replaceAll((name, now) ->
+                now.plus(totals.getOrDefault(name, now.times(0)).times(-1)).times(1 / seconds));
+        return shares;
     }
 
     /** What was used since the last call. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RunClock;
+import org.tallystick.bench.machine.CoreWaits;
 import org.tallystick.bench.schedule.Payload;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.SubscriberPlan;
@@ -23,8 +24,11 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
     /** The partition, publisher, sequence, content, offset and chain hash; then the stamp's publisher or -1, its time, and the delay. */
     private static final int COLUMNS = 9;
 
+    private static final ThreadLocal<String> THREAD_NAME = ThreadLocal.withInitial(CoreWaits::nameOfThisThread);
+
     private final long[] noted = new long[RUN_LENGTH * COLUMNS];
     private int notedEnd;
+    private boolean hasNamedThread;
 
     private final RunLayout layout;
     private final SubscriberPlan plan;
@@ -65,6 +69,10 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
     }
 
     private synchronized void record(BenchSubscriber.Delivery delivery) {
+        if (!hasNamedThread) {
+            hasNamedThread = true;
+            seen.threadsOfSubscribers.put(plan.index(), THREAD_NAME.get());
+        }
         RunClock started = clock.join();
         long now = started.micros();
         if (seen.drain.isLate(plan.index(), delivery.partition(), 1, now, started.endMicros())) {

@@ -84,6 +84,33 @@ public final class CoreWaits {
         return new Reading(waited / 1e9, longestWait / 1e9, longestDemand / 1e9, byKind);
     }
 
+    /** What each of the program's own threads had used in all at the last reading, by its {@link #nameOfThisThread name}. */
+    public Map<String, ThreadUse> totals() {
+        var totals = new HashMap<String, ThreadUse>();
+        threads.forEach((folder, times) -> {
+            if (!HOUSEKEEPING.matcher(times.kind).lookingAt()) {
+                totals.put(
+                        nameOf(folder, times.kind),
+                        new ThreadUse(times.ranNanos / 1e9, times.waitedNanos / 1e9, (double) times.runs));
+            }
+        });
+        return totals;
+    }
+
+    /** Its kind and the kernel's number for it, since the kernel cuts names short. Empty if the system does not tell. */
+    public static String nameOfThisThread() {
+        try {
+            Path folder = Path.of("/proc/thread-self").toRealPath();
+            return nameOf(folder, kindOf(folder));
+        } catch (IOException notLinuxOrOutOfFiles) {
+            return "";
+        }
+    }
+
+    private static String nameOf(Path thread, String kind) {
+        return kind + " " + thread.getFileName();
+    }
+
     private static String kindOf(Path thread) throws IOException {
         return NUMBERING.matcher(Files.readString(thread.resolve("comm"))).replaceFirst("");
     }

@@ -37,6 +37,17 @@ final class ClientMoves {
                 .findFirst();
     }
 
+    /** How often it took another member of a group into use. */
+    int countOf(BenchClients.Identity client) {
+        var byGroup = new HashMap<Integer, Integer>();
+        int moves = 0;
+        for (MemberUse use : usesOf(client)) {
+            Integer before = byGroup.put(use.group(), use.member());
+            moves += before != null && before != use.member() ? 1 : 0;
+        }
+        return moves;
+    }
+
     private List<MemberUse> usesOf(BenchClients.Identity client) {
         return byClient.getOrDefault(client.name(), List.of());
     }

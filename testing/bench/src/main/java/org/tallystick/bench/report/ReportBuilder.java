@@ -40,6 +40,8 @@ public final class ReportBuilder {
     private final List<StreamFigures> streams;
     private final List<FaultFigures> faults;
     private final @Nullable FloorFigures floor;
+    private final ClientMoves moves;
+    private final SlowestClients.SubscriberDelays subscriberDelays;
     /** By stream, the figures that its messages count towards. */
     private final List<List<TrafficListener>> listeners;
 
@@ -52,18 +54,17 @@ public final class ReportBuilder {
         streams = layout.streams().stream()
                 .map(stream -> new StreamFigures(layout, stream))
                 .toList();
-        var moves = new ClientMoves(
+        moves = new ClientMoves(
                 loads.stream().flatMap(load -> load.memberUses().stream()).toList());
-        faults = layout.workload().faults().stream()
-                .map(fault -> figuresOf(fault, moves))
-                .toList();
+        faults = layout.workload().faults().stream().map(this::figuresOf).toList();
         floor = layout.workload().rttMs().isEmpty()
                 ? null
                 : new FloorFigures(
                         layout,
                         mostNamed(hosts.stream().map(HostResult::leaders).toList()));
+        subscriberDelays = new SlowestClients.SubscriberDelays(layout);
         listeners = streams.stream()
-                .map(stream -> Stream.<TrafficListener>concat(Stream.of(stream), faults.stream())
+                .map(stream -> Stream.<TrafficListener>concat(Stream.of(stream, subscriberDelays), faults.stream())
                         .toList())
                 .toList();
     }
@@ -76,7 +77,7 @@ public final class ReportBuilder {
         return reportBuilder;
     }
 
-    private FaultFigures figuresOf(FaultSpec fault, ClientMoves moves) {
+    private FaultFigures figuresOf(FaultSpec fault) {
         List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
         int[] leaders =
                 mostNamed(records.stream().map(HostResult.FaultRecord::leaders).toList());
@@ -194,6 +195,7 @@ public final class ReportBuilder {
                         .orElse(0),
                 DisturbanceFigures.of(layout.workload(), course.all, members),
                 generator,
+                subscriberDelays.report(loads, moves),
                 verdict,
                 members,
                 StageReport.of(folder.stages(), layout.workload()),

@@ -30,6 +30,7 @@ public record RunReport(
         double catchUpSeconds,
         @Nullable Disturbance duringCatchUp,
         Generator generator,
+        SlowestClients slowestClients,
         HistoryVerdict checker,
         List<HostResult.MemberSeries> members,
         StageReport stages,

@@ -110,6 +110,12 @@ public final class TextSummary {
                         .formatted(
                                 number(report.summary().brokerCoreWaitSeconds()),
                                 number(report.summary().clientCoreWaitSeconds())));
+        if (!report.slowestClients().subscribers().isEmpty()) {
+            findings.put("slowest", report.slowestClients().describeSubscribers());
+        }
+        if (!report.slowestClients().threads().isEmpty()) {
+            findings.put("fullest", report.slowestClients().describeThreads());
+        }
         if (costs.signatureChecks() + costs.signings() > 0) {
             findings.put(
                     "signatures",

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +126,10 @@ class ReportBuilderTest {
                         new LoadResult.Counts(0, 0, 0, 0, 0, 0, 0),
                         Collections.nCopies(100, late.encodeFinite()),
                         Collections.nCopies(105, new LoadResult.Second(2, 0.5, 0.5, longestWait, 100, 4000, 0.5)),
+                        Map.of("even", new ThreadUse(0.5, 0.1, 9), "odd", new ThreadUse(0.4, 0.6, 9)),
+                        layout.subscribers().stream()
+                                .collect(Collectors.toMap(
+                                        SubscriberPlan::index, each -> each.index() % 2 == 0 ? "even" : "odd")),
                         ends,
                         List.of(),
                         afterTheDeadline,
@@ -314,6 +319,26 @@ class ReportBuilderTest {
 
         assertThat(totals.late()).isEqualTo(30);
         assertThat(totals.missing()).isPositive().isEqualTo(totals.undelivered() - 30);
+    }
+
+    @Test
+    void theSlowestSubscriberIsNamedWithItsThreadAndItsMoves() throws IOException {
+        memberUses = List.of(
+                new MemberUse("subscriber-3", 0, 1, 0),
+                new MemberUse("subscriber-3", 1, 2, 1),
+                new MemberUse("subscriber-3", 0, 1, 2),
+                new MemberUse("subscriber-3", 0, 4, 3));
+        RunReport report = run(LIVE, "", (_, _, reader) -> reader.index() == 3 ? 2 * SECOND : 10_000);
+
+        SlowestClients.SlowSubscriber slowest =
+                report.slowestClients().subscribers().getFirst();
+        assertThat(List.of(slowest.name(), slowest.thread(), slowest.moves()))
+                .isEqualTo(List.of("subscriber-3", "odd", 1));
+        assertThat(slowest.p99Ms()).isBetween(2000.0, 2020.0);
+        SlowestClients.FullThread fullest = report.slowestClients().threads().getFirst();
+        assertThat(List.of(fullest.name(), fullest.subscribers())).isEqualTo(List.of("odd", 7));
+        assertThat(fullest.deliveriesPerSecond()).isBetween(180.0, 220.0);
+        assertThat(TextSummary.of(report)).contains("subscriber-3 (load 0, odd;", "odd ran 40% and waited 60%");
     }
 
     @Test
