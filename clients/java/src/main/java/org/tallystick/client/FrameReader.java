@@ -169,6 +169,12 @@ final class FrameReader implements ConnectionHandler {
         }
     }
 
+    /** A connection on a thread of its own shares that with no other client's. */
+    @Override
+    public long takeUsefulBytes() {
+        return isOnEngineThread ? receiver.takeAcceptedBytes() : 0;
+    }
+
     /** The application gets each large range while it is still in the cache. Frames that come meanwhile ask again. */
     private void handOver(Connection connection) {
         driver.setTime();

@@ -23,9 +23,6 @@ import org.tallystick.transport.TransportException.Reason;
 final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelDriver.class);
 
-    /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
-    private static final long TIME_SLICE_NANOS = 500_000;
-
     /** A read of this much shows a sender that may be waiting for room. */
     private static final int BULK_BYTES = SharedBuffers.CHUNK_BYTES / 2;
 
@@ -34,6 +31,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private final FrameWriter writer;
     private final TlsRecordReader records;
     private final ConnectionSetup setup;
+    private final ReadTurn turn = new ReadTurn();
 
     /** What had arrived when the connection was held back. Null unless it is. */
     private @Nullable ArrayDeque<ByteBuffer> unread;
@@ -41,7 +39,6 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     /** Replaced once the other end is known, which is before any frame arrives. */
     private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
 
-    private long sliceLeftNanos = TIME_SLICE_NANOS;
     private boolean hasBegunHandshake;
     private boolean awaitsTurn;
     private @Nullable Future<?> deadline;
@@ -64,6 +61,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
         connection.writeThrough(writer, setup.news);
+        connection.channel.config().setRecvByteBufAllocator(turn);
         connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
@@ -196,7 +194,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     }
 
     private boolean mayDeliver() {
-        return sliceLeftNanos > 0 && connection.isReading();
+        return turn.hasTime() && connection.isReading();
     }
 
     private void holdBack(ByteBuffer rest) {
@@ -275,7 +273,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 } else {
                     handler.onFrame(connection, payload);
                 }
-                sliceLeftNanos -= System.nanoTime() - start;
+                turn.spend(System.nanoTime() - start);
             }
         } else {
             setup.onFrame(connection, payload);
@@ -289,13 +287,13 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     }
 
     private void finishReading() {
-        sliceLeftNanos = TIME_SLICE_NANOS;
         ConnectionHandler handler = connection.handler();
         if (handler != null) {
             if (decoder.takeProgress()) {
                 handler.onPartOfFrame(connection);
             }
             handler.onFramesRead(connection);
+            turn.begin(handler.takeUsefulBytes());
         }
     }
 

@@ -33,6 +33,14 @@ public interface ConnectionHandler {
     /** All that had arrived has been given to {@link #onFrame}: the time to pass on what was collected. */
     default void onFramesRead(Connection connection) {}
 
+    /**
+     * How many bytes have proved to be of use since the last call, which lengthens the connection's next turn on its loop. Count
+     * only what the other end cannot make up.
+     */
+    default long takeUsefulBytes() {
+        return 0;
+    }
+
     /** The connection was not writable, and now is. */
     default void onWritable(Connection connection) {}
 

@@ -1,10 +1,7 @@
 package org.tallystick.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import org.tallystick.ledger.log.Limits;
@@ -25,34 +22,10 @@ final class SharedBuffers {
 
     static final int SMALL_READ_BYTES = 4 * Limits.KIB;
 
-    /** Short turns, so that one busy connection cannot hold up the others on its loop. */
-    private static final int READS_PER_TURN = 8;
-
     private static final FastThreadLocal<SharedBuffers> OF_THREAD = new FastThreadLocal<>() {
         @Override
         protected SharedBuffers initialValue() {
             return new SharedBuffers();
-        }
-    };
-
-    /** Makes Netty read into {@link #encryptedIn}, leaving room in front for the start of a record that came earlier. */
-    static final RecvByteBufAllocator READS = new DefaultMaxMessagesRecvByteBufAllocator(READS_PER_TURN) {
-        @Override
-        public ExtendedHandle newHandle() {
-            return new MaxMessageHandle() {
-                @Override
-                public ByteBuf allocate(ByteBufAllocator unused) {
-                    SharedBuffers bench = current();
-                    ByteBuf target =
-                            bench.heldBackBytes < ROOMY_HELD_BACK_BYTES ? bench.readTarget : bench.smallReadTarget;
-                    return target.setIndex(RECORD_BYTES, RECORD_BYTES);
-                }
-
-                @Override
-                public int guess() {
-                    return CHUNK_BYTES;
-                }
-            };
         }
     };
 
@@ -64,12 +37,18 @@ final class SharedBuffers {
     /** What this thread's paused connections hold together. */
     long heldBackBytes;
 
-    private final ByteBuf readTarget = readTarget(CHUNK_BYTES);
-    private final ByteBuf smallReadTarget = readTarget(SMALL_READ_BYTES);
+    private final ByteBuf readTarget = target(CHUNK_BYTES);
+    private final ByteBuf smallReadTarget = target(SMALL_READ_BYTES);
 
     private SharedBuffers() {}
 
-    private ByteBuf readTarget(int bytes) {
+    /** Where Netty is to read: {@link #encryptedIn}, with room in front for the start of a record that came earlier. */
+    ByteBuf readTarget() {
+        return (heldBackBytes < ROOMY_HELD_BACK_BYTES ? readTarget : smallReadTarget)
+                .setIndex(RECORD_BYTES, RECORD_BYTES);
+    }
+
+    private ByteBuf target(int bytes) {
         return Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(encryptedIn.slice(0, RECORD_BYTES + bytes)));
     }
 

@@ -309,8 +309,7 @@ public final class Transport implements AutoCloseable {
                 .setTcpNoDelay(true)
                 .setKeepAlive(true)
                 .setConnectTimeoutMillis(0)
-                .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(SharedBuffers.READS);
+                .setAllocator(PooledByteBufAllocator.DEFAULT);
     }
 
     /** By itself the kernel takes two hours to notice that an idle caller has vanished, and its share stays taken meanwhile. */

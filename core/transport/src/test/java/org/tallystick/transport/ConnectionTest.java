@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -280,6 +281,51 @@ class ConnectionTest {
 
         next(next(slow.accepted).frames);
         assertThat(flooded.frames.size()).isLessThan(900);
+    }
+
+    @Test
+    void aConnectionThatBringsWhatIsOfUseGetsLongerTurnsWhileItDoes() throws Exception {
+        var framesByTurn = new LinkedBlockingQueue<Integer>();
+        var slow = new Server(transport, exchange.node(0), LIMITS, 2) {
+            @Override
+            End newEnd() {
+                return new End() {
+                    private int inAll;
+                    private int inThisTurn;
+
+                    @Override
+                    public void onFrame(Connection connection, ByteBuffer payload) {
+                        long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1);
+                        while (System.nanoTime() < until) {
+                            LockSupport.parkNanos(until - System.nanoTime());
+                        }
+                        inAll++;
+                        inThisTurn++;
+                    }
+
+                    @Override
+                    public void onFramesRead(Connection connection) {
+                        framesByTurn.add(inThisTurn);
+                        inThisTurn = 0;
+                    }
+
+                    @Override
+                    public long takeUsefulBytes() {
+                        return inAll > 10 && inAll < 100 ? 3 * Limits.MIB : 0;
+                    }
+                };
+            }
+        };
+        sendRaw(connect(slow.address(), LIMITS).connection(), ByteBuffer.allocate(300 * WireFrame.LENGTH_BYTES));
+
+        var turns = new ArrayList<Integer>();
+        for (int seen = 0; seen < 300; seen += turns.get(turns.size() - 1)) {
+            turns.add(next(framesByTurn));
+        }
+        turns.removeIf(frames -> frames == 0);
+        assertThat(turns.subList(0, 10)).containsOnly(1);
+        assertThat(turns).anyMatch(frames -> frames > 1).allMatch(frames -> frames <= 52);
+        assertThat(turns.subList(turns.size() - 10, turns.size())).containsOnly(1);
     }
 
     @Test

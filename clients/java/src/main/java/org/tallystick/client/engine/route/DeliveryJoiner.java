@@ -79,6 +79,11 @@ final class DeliveryJoiner implements Network.Receiver {
     }
 
     @Override
+    public long takeAcceptedBytes() {
+        return link.takeAcceptedBytes();
+    }
+
+    @Override
     public void onMalformed(String problem) {
         release();
         link.onMalformed(problem);

@@ -88,6 +88,8 @@ public final class Link implements Network.Receiver {
     /** Ranges delivered since the credit ran out. */
     private int overdrafts;
 
+    private long acceptedBytes;
+
     private String failure = "the connection was closed";
 
     private final Scheduler scheduler;
@@ -182,6 +184,18 @@ public final class Link implements Network.Receiver {
         overdrafts = creditBytes > 0 ? 0 : overdrafts + 1;
         InvalidProofException.check(overdrafts <= MAX_OVERDRAFTS, "it delivers more than it was asked for");
         creditBytes -= bytes;
+    }
+
+    /** A range of this size from here was verified, and was new to its subscriber. */
+    public void onAccepted(int bytes) {
+        acceptedBytes += bytes;
+    }
+
+    @Override
+    public long takeAcceptedBytes() {
+        long taken = acceptedBytes;
+        acceptedBytes = 0;
+        return taken;
     }
 
     public boolean isClosed() {

@@ -38,6 +38,11 @@ public interface Network {
         /** Some further kibibytes of a message have arrived, but not its end. */
         default void onPartOfMessage() {}
 
+        /** The size of the batches from this connection that were verified, and new to a subscriber, since the last call. */
+        default long takeAcceptedBytes() {
+            return 0;
+        }
+
         /** The node, whose key was proven, sent bytes that do not decode. */
         void onMalformed(String problem);
 

@@ -478,6 +478,7 @@ final class Fetcher implements RouteUser {
             assignment.unconfirmed.onRange(
                     range, from.isUnconfirmed(), trusted.roster().epoch());
             catchUp.onDelivered(range, scheduler.now());
+            from.onAccepted(bytes);
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
             recoveryCheck.confirm(assignment, diverged);
