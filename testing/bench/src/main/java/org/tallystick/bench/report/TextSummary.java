@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.tallystick.bench.workload.Workload;
 import org.tallystick.node.stages.Stage;
 
 /** The few lines that end a run in the terminal. */
@@ -174,7 +175,7 @@ public final class TextSummary {
     }
 
     static String setting(RunReport.Run run) {
-        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s, data %s%s"
+        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s, data %s%s%s"
                 .formatted(
                         number(run.scale()),
                         number(run.clientScale()),
@@ -183,7 +184,8 @@ public final class TextSummary {
                         count(run.partitions()),
                         run.shareVerification() ? "shared within each process" : "not shared",
                         run.dataInMemory() ? "in memory" : "on disk",
-                        run.encrypted() ? ", encrypted" : "");
+                        run.encrypted() ? ", encrypted" : "",
+                        Workload.MEMBERS == 7 ? "" : ", only " + Workload.MEMBERS + " members");
     }
 
     static List<String> warnings(RunReport report) {

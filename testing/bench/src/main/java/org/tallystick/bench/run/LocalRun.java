@@ -71,7 +71,7 @@ final class LocalRun {
     int run(Path out) throws IOException, InterruptedException {
         try {
             warnIfDiskIsSmall();
-            progress.show("Starting seven members");
+            progress.show("Starting the members");
             RunSteps.prepare(folder, plan);
             started.add(workspace.start(
                     "nodes",

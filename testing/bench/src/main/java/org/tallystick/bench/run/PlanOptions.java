@@ -28,7 +28,7 @@ final class PlanOptions {
     @Option(
             names = "--target",
             paramLabel = "NAME",
-            description = "tallystick (the default), gateway, kafka or kafka-fsync.")
+            description = "tallystick (the default), gateway, one-gateway, kafka or kafka-fsync.")
     private String target = "tallystick";
 
     @Option(names = "--groups", paramLabel = "N", description = "How many groups. Default: 1.")

@@ -14,12 +14,13 @@ final class Targets {
     static BenchTarget named(String name) {
         return switch (name) {
             case "tallystick" -> new TallystickTarget();
-            case "gateway" -> new GatewayTarget();
+            case "gateway" -> new GatewayTarget(false);
+            case "one-gateway" -> new GatewayTarget(true);
             case "kafka" -> new KafkaTarget(false);
             case "kafka-fsync" -> new KafkaTarget(true);
             default ->
-                throw new IllegalArgumentException(
-                        "There is no target called '" + name + "'. Use tallystick, gateway, kafka or kafka-fsync.");
+                throw new IllegalArgumentException("There is no target called '" + name
+                        + "'. Use tallystick, gateway, one-gateway, kafka or kafka-fsync.");
         };
     }
 

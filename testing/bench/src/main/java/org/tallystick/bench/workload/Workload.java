@@ -23,7 +23,10 @@ public record Workload(
         List<Double> rttMs,
         List<StreamSpec> streams,
         List<FaultSpec> faults) {
-    public static final int MEMBERS = 7;
+    /** Seven, unless {@code TALLY_BENCH_MEMBERS} asks for fewer, to leave a machine's cores to its clients. */
+    public static final int MEMBERS =
+            Math.clamp(Integer.parseInt(System.getenv().getOrDefault("TALLY_BENCH_MEMBERS", "7")), 4, 7);
+
     public static final List<Integer> ALL_MEMBERS =
             IntStream.range(0, MEMBERS).boxed().toList();
 

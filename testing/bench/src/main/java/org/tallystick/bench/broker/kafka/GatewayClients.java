@@ -25,13 +25,15 @@ final class GatewayClients implements BenchClients {
 
     private final ExchangeFolder exchange;
     private final Options options;
+    private final boolean hasOneGateway;
     private final BenchClients direct;
     private final List<TopicPartition> partitions;
     private final Map<Integer, Gateway> gateways = new ConcurrentHashMap<>();
     private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
 
     /** @param direct creates the topics and reads each member back */
-    GatewayClients(ExchangeFolder exchange, Options options, BenchClients direct) {
+    GatewayClients(ExchangeFolder exchange, Options options, boolean hasOneGateway, BenchClients direct) {
+        this.hasOneGateway = hasOneGateway;
         this.exchange = exchange;
         this.options = options;
         this.direct = direct;
@@ -41,7 +43,7 @@ final class GatewayClients implements BenchClients {
     }
 
     private Map<String, Object> settingsOf(Identity identity) {
-        Gateway gateway = gateways.computeIfAbsent(identity.home(), member -> {
+        Gateway gateway = gateways.computeIfAbsent(hasOneGateway ? 0 : identity.home(), member -> {
             try {
                 return new Gateway(GatewayOptions.onLoopback(0, exchange.issue(member, "gateway")));
             } catch (IOException e) {

@@ -14,6 +14,12 @@ import org.tallystick.node.local.ExchangeFolder;
 public final class GatewayTarget implements BenchTarget {
     private final BenchTarget exchange = new TallystickTarget();
     private final BenchTarget kafka = new KafkaTarget(false);
+    private final boolean hasOneGateway;
+
+    /** @param hasOneGateway whether a load process has one for all its clients, and not one for each member */
+    public GatewayTarget(boolean hasOneGateway) {
+        this.hasOneGateway = hasOneGateway;
+    }
 
     @Override
     public void prepare(Path folder, Workload workload, int groups, List<String> hosts) throws IOException {
@@ -28,7 +34,8 @@ public final class GatewayTarget implements BenchTarget {
 
     @Override
     public BenchClients openClients(Path folder, BenchClients.Options options) throws IOException {
-        return new GatewayClients(ExchangeFolder.open(folder), options, exchange.openClients(folder, options));
+        return new GatewayClients(
+                ExchangeFolder.open(folder), options, hasOneGateway, exchange.openClients(folder, options));
     }
 
     @Override
