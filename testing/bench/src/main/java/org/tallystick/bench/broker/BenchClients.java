@@ -37,6 +37,12 @@ public interface BenchClients extends AutoCloseable {
     CompletableFuture<BenchSubscriber> subscriber(
             Identity identity, int from, int to, BenchSubscriber.Listener listener);
 
+    /** The same on threads of its own, as an app in a process of its own has them. */
+    default CompletableFuture<BenchSubscriber> subscriberApart(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
+        return subscriber(identity, from, to, listener);
+    }
+
     /**
      * Reads partitions from offset 0, from one member and no other, and returns when each has reached its end.
      *

@@ -1,5 +1,6 @@
 package org.tallystick.bench.load;
 
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,10 +74,15 @@ public final class LoadProcess {
         try (BenchClients clients = target.openClients(folder.exchange(), options);
                 var seen = new Observations(folder, process, layout.partitionCount())) {
             var started = new CompletableFuture<RunClock>();
+            Set<SubscriberPlan> busy = share.tooBusyToShare(layout, threads);
             List<BenchSubscriber> subscribers = connectAll(
                     share.subscribers(),
-                    each -> clients.subscriber(
-                            each.identity(), each.from(), each.to(), new SubscriberLoad(layout, each, seen, started)),
+                    each -> {
+                        var load = new SubscriberLoad(layout, each, seen, started);
+                        return busy.contains(each)
+                                ? clients.subscriberApart(each.identity(), each.from(), each.to(), load)
+                                : clients.subscriber(each.identity(), each.from(), each.to(), load);
+                    },
                     seen);
             List<BenchPublisher> publishers = connectAll(
                     share.publishers(),

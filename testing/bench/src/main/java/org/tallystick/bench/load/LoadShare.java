@@ -1,5 +1,7 @@
 package org.tallystick.bench.load;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -13,6 +15,8 @@ import org.tallystick.bench.workload.Workload;
 
 /** The clients of one load process. */
 record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
+    private static final int CROWD = 20;
+
     /** Clients are dealt out busiest first, so that a cohort's processes get about the same number and load. */
     static LoadShare of(RunLayout layout, List<Cohort> cohorts, int process) {
         int hand = process;
@@ -53,6 +57,17 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
                 .filter(index -> index % hands == hand)
                 .mapToObj(all::get)
                 .toList();
+    }
+
+    /**
+     * The live subscribers that get more than half of a thread's even share of this process's deliveries, if they would share that thread
+     * with a crowd. It takes its clients in rounds, and in a round a connection brings only what its socket holds.
+     */
+    Set<SubscriberPlan> tooBusyToShare(RunLayout layout, int threads) {
+        double share = subscribers.stream().mapToDouble(layout::expectedMessages).sum() / threads;
+        return subscribers.stream()
+                .filter(each -> size() > CROWD * threads && each.isLive() && layout.expectedMessages(each) > share / 2)
+                .collect(Collectors.toSet());
     }
 
     int size() {

@@ -1,5 +1,6 @@
 package org.tallystick.bench.load;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -48,6 +49,24 @@ class LoadShareTest {
                     .filteredOn(each -> full.expectedMessages(each) == largest)
                     .hasSize(process < 4 ? 1 : 0);
         }
+    }
+
+    @Test
+    void atThePeakTheFewBusiestSubscribersHaveThreadsOfTheirOwn() throws IOException {
+        var peak = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/peak.yaml"))));
+        var apart = new ArrayList<SubscriberPlan>();
+        for (int process = 0; process < 21; process++) {
+            apart.addAll(LoadShare.of(peak, List.of(Cohort.everyone(21)), process)
+                    .tooBusyToShare(peak, 4));
+        }
+
+        assertThat(apart)
+                .hasSizeLessThan(42)
+                .containsAll(peak.subscribers().stream()
+                        .sorted(Comparator.comparingDouble(peak::expectedMessages)
+                                .reversed())
+                        .limit(8)
+                        .toList());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.tallystick.bench.broker.tallystick;
 
+import org.tallystick.config.ClientProfile;
+import java.util.function.BiFunction;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +53,7 @@ final class TallystickClients implements BenchClients {
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
+    private final List<TallyClient> apart = new ArrayList<>();
     private final ReceiptOpener opener = new ReceiptOpener();
     private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
@@ -67,7 +70,12 @@ final class TallystickClients implements BenchClients {
     }
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
-        return runtime.connect(
+        return connect(runtime::connect, identity, chosen);
+    }
+
+    private TallyClient connect(
+            BiFunction<ClientProfile, ClientOptions, TallyClient> connector, Identity identity, ClientOptions chosen) {
+        return connector.apply(
                 exchange.issue(identity.home(), identity.name()).withMirrors(mirrors),
                 chosen.withListener(moves.of(identity.name())));
     }
@@ -214,7 +222,19 @@ final class TallystickClients implements BenchClients {
     @Override
     public CompletableFuture<BenchSubscriber> subscriber(
             Identity identity, int from, int to, BenchSubscriber.Listener listener) {
-        var subscriber = new TallystickSubscriber(connect(identity, clientOptions), partitionNumbers, listener);
+        return read(connect(identity, clientOptions), from, to, listener);
+    }
+
+    @Override
+    public CompletableFuture<BenchSubscriber> subscriberApart(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
+        apart.add(connect(TallyClient::connect, identity, clientOptions));
+        return read(apart.getLast(), from, to, listener);
+    }
+
+    private CompletableFuture<BenchSubscriber> read(
+            TallyClient client, int from, int to, BenchSubscriber.Listener listener) {
+        var subscriber = new TallystickSubscriber(client, partitionNumbers, listener);
         return subscriber.read(IntStream.range(from, to)).thenApply(_ -> subscriber);
     }
 
@@ -238,6 +258,7 @@ final class TallystickClients implements BenchClients {
 
     @Override
     public void close() {
+        apart.forEach(TallyClient::close);
         runtime.close();
     }
 }
