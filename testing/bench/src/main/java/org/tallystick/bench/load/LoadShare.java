@@ -1,10 +1,10 @@
 package org.tallystick.bench.load;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.bench.broker.BenchClients.Identity;
 import org.tallystick.bench.folder.Cohort;
@@ -64,7 +64,8 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
      * with a crowd. It takes its clients in rounds, and in a round a connection brings only what its socket holds.
      */
     Set<SubscriberPlan> tooBusyToShare(RunLayout layout, int threads) {
-        double share = subscribers.stream().mapToDouble(layout::expectedMessages).sum() / threads;
+        double share =
+                subscribers.stream().mapToDouble(layout::expectedMessages).sum() / threads;
         return subscribers.stream()
                 .filter(each -> size() > CROWD * threads && each.isLive() && layout.expectedMessages(each) > share / 2)
                 .collect(Collectors.toSet());

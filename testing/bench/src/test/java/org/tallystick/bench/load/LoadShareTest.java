@@ -1,12 +1,12 @@
 package org.tallystick.bench.load;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,8 +56,8 @@ class LoadShareTest {
         var peak = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/peak.yaml"))));
         var apart = new ArrayList<SubscriberPlan>();
         for (int process = 0; process < 21; process++) {
-            apart.addAll(LoadShare.of(peak, List.of(Cohort.everyone(21)), process)
-                    .tooBusyToShare(peak, 4));
+            apart.addAll(
+                    LoadShare.of(peak, List.of(Cohort.everyone(21)), process).tooBusyToShare(peak, 4));
         }
 
         assertThat(apart)

@@ -1,13 +1,12 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.config.ClientProfile;
-import java.util.function.BiFunction;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.BenchPublisher;
@@ -21,6 +20,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.governance.Access;
