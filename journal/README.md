@@ -47,6 +47,7 @@ Read these first.
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
+| [a-list-of-sources](a-list-of-sources.md) | A recovery reads old data folders by itself, so operators swap none. | Holds |
 | [proving-a-recovery](proving-a-recovery.md) | Nodes and clients follow a recovery only on the signatures of a quorum of authorities, more than f of them with keys in use. | Amended by [KB-7](bugs/bug-kb-7.md) and [KB-19](bugs/bug-kb-19.md) |
 | [checkpoints-and-trimming](checkpoints-and-trimming.md) | A checkpoint is a batch of its own, and a function of the chain. | Amended by [deciding-together](deciding-together.md), [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
 | [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Amended by [cheaper-tags](cheaper-tags.md) |

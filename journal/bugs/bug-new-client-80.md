@@ -6,7 +6,7 @@
 The next plan's base was height 18 of the new log. Only the bases of recovery 1 tell that the old height 10 is not its ancestor. So no node was called strayed, all enacted the plan, and they served the old branch as kept.
 
 **Fix.** The planner compares each reported head from an earlier recovery with the batches that lead to the base. If one is not among them, and the plan would not give it up, there is no plan.
-`sign` names both members, and [the guide](../../docs/guides/recovery.md#if-sign-refuses) says to enact the earlier recovery's folder again, to have the second member report from an empty folder ([NEW-OPERATOR-45](bug-new-operator-45.md)), or to do without the first member.
+`sign` names both members, and [the guide](../../docs/reference/recovery.md#if-sign-refuses) says to enact the earlier recovery's folder again, to have the second member report from an empty folder ([NEW-OPERATOR-45](bug-new-operator-45.md)), or to do without the first member.
 
 **Siblings.** A liar that misstates the earlier bases is caught in the same way, and a base that is a lock is compared too. The lock has no test.
 Nothing can be compared if no reporter's head is on the lost branch, or if the supplied log is trimmed above that head. That is the limit which [the threat model](../../docs/threat-model.md#after-a-loss) already states for a recovery that no honest reporter remembers.

@@ -4,7 +4,7 @@
 
 **Cause.** The guide said to do without the member that held the later branch. It did not say that the member on the lost branch can report from an empty folder.
 
-**Fix.** [The guide](../../docs/guides/recovery.md#if-sign-refuses) offers that first, and says what each choice costs.
+**Fix.** [The guide](../../docs/reference/recovery.md#if-sign-refuses) offers that first, and says what each choice costs.
 
 **Test.** None, since only words changed. The tester ran the new remedy once, and it kept the three messages.
 

@@ -6,7 +6,7 @@ The fourth reported from an empty folder and supplied from its old one, as the g
 **Cause.** No report had a head of recovery 1, so the floor was on the lost branch. The supplied batches did not continue it, and the planner dropped them without a word.
 
 **Fix.** The planner notes the highest certificate that it passes over in each reporter's supply. If that is of another batch than the base, and of a later recovery, there is no plan.
-`sign` names the supplier and the members that hold the floor, and [the guide](../../docs/guides/recovery.md#if-sign-refuses) has those report from folders [that know the earlier recovery](bug-new-operator-47.md).
+`sign` names the supplier and the members that hold the floor, and [the guide](../../docs/reference/recovery.md#if-sign-refuses) has those report from folders [that know the earlier recovery](bug-new-operator-47.md).
 A liar needs a true certificate to cause this refusal, and the authorities end it by taking its supply out.
 
 **Siblings.** If the lost branch was at least as long as the later one, `supply` wrote nothing. It now writes the log's last batch if that is of a later recovery than the floor.

@@ -5,7 +5,7 @@ The plan was right, and `sign` and `enact` succeeded. But all nodes then abstain
 
 **Cause.** No report knew what the earlier recovery had kept, so nothing told `enact` that a supplied batch below the base was lost. It took the lost branch from the first file that had it. Both remedies left such a file in the folder.
 
-**Fix.** [The guide](../../docs/guides/recovery.md#if-sign-refuses) has the members on the lost branch enact the earlier recovery before they report. If its folder is gone, their supplies are taken out.
+**Fix.** [The guide](../../docs/reference/recovery.md#if-sign-refuses) has the members on the lost branch enact the earlier recovery before they report. If its folder is gone, their supplies are taken out.
 
 **Test.** None, since only words changed. The tester ran each way once in the case of NEW-OPERATOR-46, and both kept every message.
 

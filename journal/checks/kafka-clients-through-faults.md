@@ -16,6 +16,6 @@ On the default settings it gives the old address up, and restarts by itself.
 
 **After the loss.** kafkajs's consumers were stopped with an error, as [NEW-GATEWAY-1](../bugs/bug-new-gateway-1.md) intends. librdkafka's reported none, and why was not looked into; their sessions may have timed out first.
 The gateway is a publisher that is ahead of the log, so no idempotent producer got through it, not even a new one, and it did not say why. After its restart the Java producer went on by itself. Those of librdkafka and kafkajs did not.
-The [recovery guide](../../docs/guides/recovery.md#what-can-be-lost) now says to restart them all.
+The [recovery guide](../../docs/reference/recovery.md#what-can-be-lost) now says to restart them all.
 
 **Not run.** Any librdkafka newer than 2.0.2, a member's replacement, and an added group.

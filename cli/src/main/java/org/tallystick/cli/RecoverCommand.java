@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
@@ -14,6 +16,7 @@ import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.recovery.NodeRecovery;
+import org.tallystick.node.recovery.OldFolder;
 import org.tallystick.node.recovery.RecoveryFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +34,38 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand {
     static final String FOLDER = "The recovery's folder, with the other members' files.";
     static final String CONFIG = "The configuration of the node, whose groups in question must be stopped.";
+    static final String FROM =
+            "A backup of the data folder, to read too. It is not changed. Folders that were set aside are read anyway.";
+
+    // Off by default, because what only the object store holds is then missing from the plan. It lets a node report and
+    // supply whose store is lost for good, or holds a lost branch. The gain was not measured. See
+    // journal/a-list-of-sources.md.
+    private static final String WITHOUT_COLD =
+            "Leave the object store out, because it is lost for good or `sign` says so.";
+
+    @Command(
+            name = "set-aside",
+            description =
+                    "If another step asks for it: rename the node's data folder, so that it goes on with an empty one. `supply` and `rescue` still read it.")
+    void setAside(
+            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
+            @Option(
+                            names = "--number",
+                            paramLabel = "N",
+                            required = true,
+                            description = "That of the recovery under way.")
+                    int number,
+            @Mixin RecoveryGroups groups)
+            throws IOException {
+        RecoveryGroups.inEach(
+                groups.alone(config),
+                (group, _) -> System.out.println(
+                        "The data folder is now "
+                                + OldFolder.setAside(NodeConfig.read(config, group), number)
+                                        .path()
+                                + ". Keep it until this recovery is over, and its lost messages are rescued.\n"
+                                + "Before you start the node, run `tally recover report`, or `tally recover enact` if the plan is signed."));
+    }
 
     @Command(
             description =
@@ -45,10 +80,12 @@ final class RecoverCommand {
                             description =
                                     "The same for all members, and above that of any earlier attempt. The first is 1.")
                     int number,
+            @Option(names = "--without-cold", description = WITHOUT_COLD) boolean skipsCold,
             @Mixin RecoveryGroups groups)
             throws IOException {
         RecoveryGroups.inEach(
-                groups.toReport(config, folder), (group, own) -> report(nodeOf(config, group, own), number));
+                groups.toReport(config, folder),
+                (group, own) -> report(nodeOf(config, group, own, !skipsCold), number));
     }
 
     private static void report(NodeRecovery node, int number) throws IOException {
@@ -66,8 +103,11 @@ final class RecoverCommand {
     void supply(
             @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
             @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+            @Option(names = "--from", paramLabel = "DIR", description = FROM) @Nullable List<Path> from,
+            @Option(names = "--without-cold", description = WITHOUT_COLD) boolean skipsCold,
             @Mixin RecoveryGroups groups)
             throws IOException {
+        List<Path> backups = Objects.requireNonNullElse(from, List.of());
         Map<Integer, Path> underWay = groups.underWay(config, folder);
         Path ofRoot = RecoveryGroups.within(folder).get(GroupTree.ROOT);
         var copies = new TreeMap<Integer, Path>();
@@ -76,7 +116,7 @@ final class RecoverCommand {
                     .filter(group -> group != GroupTree.ROOT && group <= GroupTree.MAX_CHILDREN)
                     .forEach(group -> copies.put(group, ofRoot));
         }
-        RecoveryGroups.Step step = (group, own) -> supply(nodeOf(config, group, own), own);
+        RecoveryGroups.Step step = (group, own) -> supply(nodeOf(config, group, own, !skipsCold), own, backups);
         try {
             if (!underWay.isEmpty() || copies.isEmpty()) {
                 RecoveryGroups.inEach(underWay, step);
@@ -88,8 +128,8 @@ final class RecoverCommand {
         }
     }
 
-    private static void supply(NodeRecovery node, Path folder) throws IOException {
-        long bytes = node.supply(RecoveryReceipts.in(folder, node.roster()).values());
+    private static void supply(NodeRecovery node, Path folder, List<Path> backups) throws IOException {
+        long bytes = node.supply(RecoveryReceipts.in(folder, node.roster()).values(), backups);
         System.out.println(
                 "Wrote " + node.batchesFile() + ", " + SafeText.count(bytes, "byte") + ". Send it to every member.");
     }
@@ -102,7 +142,7 @@ final class RecoverCommand {
             @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
             @Mixin RecoveryGroups groups)
             throws IOException {
-        RecoveryGroups.inEach(groups.underWay(config, folder), (group, own) -> enact(nodeOf(config, group, own)));
+        RecoveryGroups.inEach(groups.underWay(config, folder), (group, own) -> enact(nodeOf(config, group, own, true)));
     }
 
     private static void enact(NodeRecovery node) throws IOException {
@@ -203,8 +243,8 @@ final class RecoverCommand {
                         : "partition ID " + loss.partition());
     }
 
-    private static NodeRecovery nodeOf(Path config, int group, Path folder) {
-        return new NodeRecovery(NodeConfig.read(config, group), folder, RecoverCommand::note);
+    private static NodeRecovery nodeOf(Path config, int group, Path folder, boolean usesCold) {
+        return new NodeRecovery(NodeConfig.read(config, group), folder, usesCold, RecoverCommand::note);
     }
 
     static void note(String text) {

@@ -2,6 +2,8 @@ package org.tallystick.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "rescue",
         description =
-                "If the signed plan has a LOSS: write the lost messages that the node's data folder or cold history still holds to a file.")
+                "If the signed plan has a LOSS: write the lost messages that the node's data folders or cold history still hold to a file.")
 final class RecoverRescueCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "CONFIG", description = RecoverCommand.CONFIG)
     private Path config = Path.of("");
@@ -36,6 +38,9 @@ final class RecoverRescueCommand implements Callable<Integer> {
             paramLabel = "FILE",
             description = "The authority key of a member that reads encrypted topics, to open their messages.")
     private @Nullable Path authorityFile;
+
+    @Option(names = "--from", paramLabel = "DIR", description = RecoverCommand.FROM)
+    private List<Path> backups = new ArrayList<>();
 
     @Mixin
     private KeyringOptions keyring = new KeyringOptions();
@@ -59,7 +64,7 @@ final class RecoverRescueCommand implements Callable<Integer> {
         Roster roster = node.seat().roster();
         var rescue = new Rescue(node, own, RecoverCommand::note);
         try (var file = new RescueFile(to, roster, sealedLines(rescue, roster))) {
-            rescue.writeTo(file);
+            rescue.writeTo(file, backups);
             System.out.println(file.summary("This node holds no intact message that the recovery gives up."));
         }
     }

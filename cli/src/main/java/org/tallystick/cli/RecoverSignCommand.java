@@ -182,11 +182,12 @@ final class RecoverSignCommand implements Callable<Integer> {
                     "Nothing was signed, because rebuilt nodes could not catch up past heights that no reporter can read,"
                             + " and those partitions would stay halted. These members lack them: " + names
                             + ". If an object store or a backup with them can be brought back, its member reports again."
-                            + " If not, each of them moves its data folder aside and reports again from an empty one. Once all have,"
-                            + " every member runs `tally recover supply`, these with their old folders in place."
+                            + " If not, each of them runs `tally recover set-aside` and reports again. Once all have,"
+                            + " every member runs `tally recover supply`."
                             + " That plan gives up what follows the hole in its partition, and"
                             + " `tally recover rescue` saves it. Only to leave those partitions halted until a store"
-                            + " is back, add --without " + names.replace(" ", "") + ". See docs/guides/recovery.md.");
+                            + " is back, add --without " + names.replace(" ", "")
+                            + ". See docs/reference/recovery.md.");
         }
     }
 
@@ -201,9 +202,8 @@ final class RecoverSignCommand implements Callable<Integer> {
                     "Nothing was signed, because these have reported from empty data folders, from backups and cold history, or"
                             + " below format level 4, where a report does not show that, and have not supplied since: "
                             + SafeText.memberNames(roster, silent)
-                            + ". A folder that was moved aside may hold the only copy of messages, which the plan would lose unseen."
-                            + " Each runs `tally recover supply` with its old folder or latest backup in place, or on the"
-                            + " folder that reported if it has no other."
+                            + ". An old folder may hold the only copy of messages, which the plan would lose unseen."
+                            + " Each runs `tally recover supply`, and adds --from with any backup or old folder that it has moved by hand."
                             + (silent.equals(List.of(signer))
                                     ? ""
                                     : " Only if another member's supply cannot be had, add --without "
@@ -220,7 +220,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + lacking.stream().map(String::valueOf).collect(Collectors.joining(" and "))
                             + (doesWithoutEarlier ? ", and the supplied batches do not show where that began" : "")
                             + ". Get every member's report and supply, or add --earlier with your own copy of that recovery's folder."
-                            + " If no member has it, or the recoveries together list over 100,000 partitions, see docs/guides/recovery.md.");
+                            + " If no member has it, or the recoveries together list over 100,000 partitions, see docs/reference/recovery.md.");
         }
     }
 
@@ -232,7 +232,7 @@ final class RecoverSignCommand implements Callable<Integer> {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
                             + " run `tally recover supply` there. If not, check that your roster is of the latest epoch."
-                            + " docs/guides/recovery.md says what to do about each problem.");
+                            + " docs/reference/recovery.md says what to do about each problem.");
         }
         int quorum = roster.group(0).quorum();
         if (review.plan().reporters().size() < quorum) {
@@ -249,7 +249,7 @@ final class RecoverSignCommand implements Callable<Integer> {
             throw new CommandException(
                     "Nothing was signed, because the plan may lose acknowledged messages that these hold: " + names
                             + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"
-                            + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
+                            + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/reference/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
     }
@@ -259,11 +259,12 @@ final class RecoverSignCommand implements Callable<Integer> {
         var strayed = new ArrayList<>(review.strayed());
         strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
         if (!strayed.isEmpty()) {
-            throw new CommandException("Nothing was signed, because the nodes of these hold batches that an earlier"
-                    + " recovery gave up, and could not enact this one: "
-                    + SafeText.memberNames(roster, strayed)
-                    + ". Each must move its data folder aside, keep it, and report again from an empty one,"
-                    + " without `cold` in its configuration. See docs/guides/recovery.md.");
+            throw new CommandException(
+                    "Nothing was signed, because the nodes of these hold batches that an earlier"
+                            + " recovery gave up, and could not enact this one: "
+                            + SafeText.memberNames(roster, strayed)
+                            + ". The other members' reports and supplies, and the other groups' copies of the governance log, may yet save those."
+                            + " Failing that, each runs `tally recover set-aside`, reports again with --without-cold, and supplies.");
         }
     }
 

@@ -76,6 +76,13 @@ final class RecoveryGroups {
         return byGroup;
     }
 
+    /** For a step that needs no recovery's folder. */
+    Map<Integer, Path> alone(Path config) {
+        var byGroup = new TreeMap<Integer, Path>();
+        named(config).forEach(group -> byGroup.put(group, config));
+        return byGroup;
+    }
+
     /** The node's groups that are being recovered in this folder. */
     Map<Integer, Path> underWay(Path config, Path folder) throws IOException {
         SortedMap<Integer, Path> byGroup = within(folder);

@@ -35,10 +35,18 @@ public final class DataFolder {
     /** @param wrapDisk lets a test come between the store and its journal files */
     public static Store open(
             Path folder, Seat seat, StoreOptions options, UnaryOperator<Disk> wrapDisk, Consumer<String> notes) {
-        var opened = new ArrayDeque<AutoCloseable>();
         try {
-            Disk disk = wrapDisk.apply(FileDisk.open(folder));
-            opened.push(disk);
+            return openOn(wrapDisk.apply(FileDisk.open(folder)), folder, seat, options, notes);
+        } catch (IOException e) {
+            throw StorageException.cannotUse(folder.toString(), e);
+        }
+    }
+
+    /** @param folder where its index lies */
+    static Store openOn(Disk disk, Path folder, Seat seat, StoreOptions options, Consumer<String> notes) {
+        var opened = new ArrayDeque<AutoCloseable>();
+        opened.push(disk);
+        try {
             var random = new SecureRandom();
             // Opening the index changes its files, so first make sure that they are this node's.
             FolderStamp.claim(disk, seat, random, FormatLevel.LOWEST_RUN);

@@ -494,7 +494,7 @@ public final class StoppedReplica {
                             ? ". If the other nodes have not run"
                             : ". If nobody has published")
                     + " since, a recovery with a higher number and this node's report saves them."
-                    + " Otherwise keep the data folder as their only copy, and start the node with an empty one.");
+                    + " Otherwise run `tally recover set-aside`, since the data folder is their only copy, and enact again.");
         }
     }
 }

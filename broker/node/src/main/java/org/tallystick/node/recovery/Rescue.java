@@ -3,12 +3,15 @@ package org.tallystick.node.recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.cold.GivenUpSegments;
@@ -53,6 +56,7 @@ public final class Rescue {
     private final Roster roster;
     private final RecoveryFolder files;
     private final RecoveryBases bases;
+    private final List<RecoveryBases> earlier = new ArrayList<>();
     private final Consumer<String> notes;
     private List<Batch> governance = List.of();
     private @Nullable Catalog catalog;
@@ -69,22 +73,54 @@ public final class Rescue {
             throw new ConfigException("Nothing was done, because the recovery is of another group than this node.");
         }
         bases = signed.bases();
+        earlier.addAll(bases.earlier());
+        int member = config.seat().member();
+        files.statedReportOf(member)
+                .filter(own -> signed.approved()
+                        .plan()
+                        .reporter(member)
+                        .filter(listed -> listed.report().equals(own.digest()))
+                        .isPresent())
+                .ifPresent(own -> earlier.add(own.enacted()));
     }
 
-    /** It changes nothing in the data folder. */
-    public void writeTo(Sink sink) throws IOException {
+    /**
+     * It changes nothing in any data folder.
+     *
+     * @param backups data folders to read beside the node's own and its {@link OldFolder}s
+     */
+    public void writeTo(Sink sink, List<Path> backups) throws IOException {
+        List<OldFolder> folders = OldFolder.allOf(config, backups);
+        folders.sort(Comparator.comparingInt(OldFolder::number).reversed());
+        if (folders.isEmpty() || Files.exists(config.dataFolder())) {
+            folders.addFirst(new OldFolder(config.dataFolder(), Integer.MAX_VALUE));
+        }
         Path scratch = Files.createTempDirectory("tally-rescue");
-        try (ColdStore cold = config.cold() == null ? null : config.cold().open();
-                var disk = new ReadOnlyStore(config.dataFolder(), roster, scratch, notes)) {
-            write(disk.history(), cold == null ? null : cold.givenUpBy(config.seat()), sink);
+        var opened = new ArrayList<ReadOnlyStore>();
+        try (ColdStore cold = config.cold() == null ? null : config.cold().open()) {
+            var disks = new ArrayList<Disk>();
+            for (OldFolder old : folders) {
+                if (Stream.concat(
+                                earlier.stream(),
+                                disks.stream().map(disk -> disk.state.recovery().enacted()))
+                        .map(RecoveryBases::number)
+                        .noneMatch(enacted -> enacted < bases.number() && old.isDoneWith(enacted))) {
+                    opened.add(new ReadOnlyStore(old.path(), roster, Files.createTempDirectory(scratch, ""), notes));
+                    disks.add(new Disk(opened.getLast().history()));
+                }
+            }
+            write(disks, cold == null ? null : cold.givenUpBy(config.seat()), sink);
         } catch (StorageException | DamagedHistoryException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } finally {
+            for (ReadOnlyStore store : opened) {
+                store.close();
+            }
             Folders.delete(scratch);
         }
     }
 
-    /** By the data folder's own governance log, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
+    /** By the longest governance log of the data folders, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
     public Catalog catalog() {
         if (catalog == null) {
             catalog = new Catalog(roster);
@@ -93,21 +129,21 @@ public final class Rescue {
         return catalog;
     }
 
-    private void write(Store store, @Nullable GivenUpSegments cold, Sink sink) throws IOException {
-        RecoveredState state = store.recovered();
-        governance = state.governance();
-        var kept = new KeptHeights(
-                bases, List.of(state.recovery().enacted(), cold == null ? RecoveryBases.NONE : cold.enacted()));
-        var onDisk = new HashMap<Integer, RecoveredPartition>();
-        state.partitions().forEach(stored -> onDisk.put(stored.partition(), stored));
-        var partitions = new TreeSet<>(onDisk.keySet());
-        Map<Integer, SetAside> setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat(), files);
-        partitions.addAll(setAside.keySet());
-        partitions.addAll(cold == null ? List.of() : cold.partitions());
-        partitions.remove(Catalog.GOVERNANCE_PARTITION);
-        for (int partition : partitions) {
-            var lost = new LostMessages(roster);
-            RecoveredPartition stored = onDisk.get(partition);
+    private final class Disk {
+        final Store store;
+        final RecoveredState state;
+        final Map<Integer, RecoveredPartition> partitions = new HashMap<>();
+        final Map<Integer, SetAside> setAside;
+
+        Disk(Store store) throws IOException {
+            this.store = store;
+            state = store.recovered();
+            state.partitions().forEach(stored -> partitions.put(stored.partition(), stored));
+            setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat(), files);
+        }
+
+        void addTo(LostMessages lost, int partition, KeptHeights kept) throws IOException {
+            RecoveredPartition stored = partitions.get(partition);
             if (stored != null && stored.lock() != null) {
                 long lockView = stored.lock().leaf().view();
                 Remains certified = store.localLog().remainsOf(partition);
@@ -121,6 +157,27 @@ public final class Rescue {
             SetAside aside = setAside.get(partition);
             if (aside != null) {
                 lost.add(aside, kept.of(partition, aside.end().leaf().view()));
+            }
+        }
+    }
+
+    private void write(List<Disk> disks, @Nullable GivenUpSegments cold, Sink sink) throws IOException {
+        var known = new ArrayList<RecoveryBases>();
+        var partitions = new TreeSet<Integer>();
+        for (Disk disk : disks) {
+            governance = disk.state.governance().size() > governance.size() ? disk.state.governance() : governance;
+            known.add(disk.state.recovery().enacted());
+            partitions.addAll(disk.partitions.keySet());
+            partitions.addAll(disk.setAside.keySet());
+        }
+        known.add(cold == null ? RecoveryBases.NONE : cold.enacted());
+        var kept = new KeptHeights(bases, known);
+        partitions.addAll(cold == null ? List.of() : cold.partitions());
+        partitions.remove(Catalog.GOVERNANCE_PARTITION);
+        for (int partition : partitions) {
+            var lost = new LostMessages(roster);
+            for (Disk disk : disks) {
+                disk.addTo(lost, partition, kept);
             }
             if (cold != null) {
                 cold.lostIn(

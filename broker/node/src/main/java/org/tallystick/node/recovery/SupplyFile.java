@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.recovery.Reattestation;
 import org.tallystick.consensus.recovery.SuppliedRange;
@@ -31,8 +33,9 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 
 /**
- * What one node supplies: its last recovery, then from level 4 the hash of its member's report, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then the proofs in which its logs end, then its requests and votes for new certificates, then its signature. Ranges and
- * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
+ * What one node supplies: its last recovery, and from level 4 the hash of its member's report. For each data folder there follow its apps, ranges
+ * of batches, those beyond a gap, which only other suppliers use, the headers that it holds at the heights of receipts, and the proofs in which its
+ * logs end. Last come its requests and votes for new certificates, and its signature. Ranges and headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
 final class SupplyFile {
@@ -66,42 +69,71 @@ final class SupplyFile {
         this.kind = kind;
     }
 
-    /** @param ranges hands them to the first consumer and the stranded ones to the second, and returns false if damage cut any log short */
-    Path write(
-            Digest exchange,
-            int number,
-            SigningKey nodeKey,
-            @Nullable SignedRecovery last,
-            @Nullable Digest ownReport,
-            List<AppNumbers.App> apps,
-            BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
-            List<CertifiedHeader> headers,
-            List<QuorumProof> ends,
-            Reattestation anew)
-            throws IOException {
-        return folder.write(member, kind, parts -> {
-            Consumer<Encodable> hashed = part -> {
-                addToHash(part);
-                parts.accept(part);
-            };
-            if (last != null) {
-                hashed.accept(out -> out.u8(RECOVERY).put(last));
-            }
-            if (ownReport != null) {
-                hashed.accept(out -> out.u8(REPORT).put(ownReport));
-            }
-            apps.forEach(app -> hashed.accept(out -> out.u8(APP).put(app)));
-            boolean isWhole = ranges.test(
-                    hashed::accept,
-                    range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
-            headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
-            ends.forEach(end -> hashed.accept(out -> out.u8(END).put(end)));
-            anew.ownRequests()
-                    .forEach(request -> hashed.accept(out -> out.u8(REQUEST).put(request)));
-            anew.ownVotes().forEach(vote -> hashed.accept(out -> out.u8(VOTE).put(vote)));
+    /** @param contents returns false if damage cut any log short */
+    Path write(Digest exchange, int number, SigningKey nodeKey, Predicate<Parts> contents) throws IOException {
+        return folder.write(member, kind, file -> {
+            boolean isWhole = contents.test(new Parts(file));
             Signature signature = nodeKey.sign(message(exchange, number, isWhole));
-            parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
+            file.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
         });
+    }
+
+    /** It leaves out a part that it has had already, since several folders may hold the same. */
+    final class Parts {
+        private final Consumer<Encodable> file;
+        private final Set<Digest> written = new HashSet<>();
+
+        private Parts(Consumer<Encodable> file) {
+            this.file = file;
+        }
+
+        void addLastRecovery(SignedRecovery last) {
+            add(RECOVERY, last);
+        }
+
+        void addReport(Digest ownReport) {
+            add(REPORT, ownReport);
+        }
+
+        void addApp(AppNumbers.App app) {
+            add(APP, app);
+        }
+
+        void add(SuppliedRange range) {
+            addOnce(range);
+        }
+
+        void addBeyondAGap(SuppliedRange range) {
+            add(STRANDED, range);
+        }
+
+        void addHeader(CertifiedHeader besideAReceipt) {
+            add(HEADER, besideAReceipt);
+        }
+
+        void addEnd(QuorumProof end) {
+            add(END, end);
+        }
+
+        void addRequest(Reattestation.AttestRequest request) {
+            add(REQUEST, request);
+        }
+
+        void addVote(QuorumProof vote) {
+            add(VOTE, vote);
+        }
+
+        private void add(int firstByte, Encodable part) {
+            addOnce(out -> out.u8(firstByte).put(part));
+        }
+
+        private void addOnce(Encodable part) {
+            byte[] bytes = part.encode();
+            if (written.add(Sha256.hash(Sha256.Domain.RECOVERY, bytes, 0, bytes.length))) {
+                addToHash(out -> out.raw(bytes));
+                file.accept(out -> out.raw(bytes));
+            }
+        }
     }
 
     /** The recovery that its node had last enacted, not yet verified. */

@@ -38,7 +38,7 @@ class FoldersMovedAsideTest {
 
             supplyFromTheOldFolder(exchange, 0);
             supplyFromTheOldFolder(exchange, 1);
-            supplyFromTheOldFolder(exchange, 2);
+            onNode(exchange, "supply --from old-2", 2).succeeded();
             String last = " --without " + nameOf(exchange, 3);
             exchange.as(0, "recover sign recovery").failedSaying(NOT_SUPPLIED, last);
             assertThatNothingIsLost(exchange, last);
@@ -56,16 +56,16 @@ class FoldersMovedAsideTest {
             exchange.nodes.await(
                     0, "one of four whose stores have the topic", _ -> storesWith("a-stored-topic") == ALL.size());
             publishAndStop(exchange);
-            reportFromEmptyFolders(exchange);
+            ALL.forEach(member -> exchange.tally("recover set-aside --number 1 " + exchange.files.configFile(member))
+                    .succeeded());
+            forAll(exchange, "report --number 1");
 
             assertThat(exchange.as(0, "recover sign recovery")
                             .failedSaying(NOT_SUPPLIED)
                             .out())
                     .doesNotContain("Partitions with batches: 0");
 
-            for (int member : ALL) {
-                supplyFromTheOldFolder(exchange, member);
-            }
+            forAll(exchange, "supply");
             assertThatNothingIsLost(exchange, "");
         }
     }

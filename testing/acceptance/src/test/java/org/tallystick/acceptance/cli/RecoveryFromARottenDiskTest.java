@@ -76,13 +76,11 @@ class RecoveryFromARottenDiskTest {
         Path data = exchange.folder().dataFolder(SURVIVOR);
         rot(data, "message of rotten");
 
-        onNode("report --number 1", SURVIVOR)
-                .failedSaying("history is damaged", "copy without index/", "Never delete", "supply");
-        Path old = Files.move(data, folder.resolve("old"));
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged", "supply");
+        tally("recover set-aside --number 1 " + exchange.folder().configFile(SURVIVOR))
+                .succeeded();
         ALL.forEach(member -> onNode("report --number 1", member).succeeded());
-        Files.move(data, folder.resolve("empty"));
-        Files.move(old, data);
-        onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "copy without index/", "Never delete");
+        onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:");
 
         supplyFrom(WIPED);
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));

@@ -1,5 +1,10 @@
 package org.tallystick.acceptance.cli;
 
+import picocli.CommandLine.Model.UsageMessageSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,11 +22,26 @@ import picocli.CommandLine;
 
 /** The pages of commands and settings say what the code does. {@link OperationsTest} makes that of the metrics. */
 class ReferencePagesTest {
+    private static final int USES_OF_A_SHARED_OPTION = 6;
+
     @Test
     void thePageOfCommandsIsTheirHelp() throws IOException {
         var tally = new CommandLine(Tally.class).setUsageHelpWidth(100);
 
-        GeneratedPage.mustEndWith("commands.md", sectionsOf(tally).stripTrailing() + "\n");
+        List<CommandLine> commands = allIn(tally).toList();
+        List<OptionSpec> shared = commands.stream()
+                .flatMap(command -> command.getCommandSpec().options().stream())
+                .filter(option -> !option.hidden())
+                .collect(Collectors.groupingBy(ReferencePagesTest::textOf, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(same -> same.size() >= USES_OF_A_SHARED_OPTION)
+                .map(List::getFirst)
+                .toList();
+        String page = section("## Shared options", tally.getHelp().optionListExcludingGroups(shared))
+                + commands.stream().map(command -> sectionOf(command, shared)).collect(Collectors.joining());
+
+        GeneratedPage.mustEndWith("commands.md", page.stripTrailing() + "\n");
     }
 
     @Test
@@ -41,15 +61,31 @@ class ReferencePagesTest {
         assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageEndingWith("The settings are " + listed + ".");
     }
 
-    private static String sectionsOf(CommandLine command) {
+    private static Stream<CommandLine> allIn(CommandLine command) {
+        return Stream.concat(
+                Stream.of(command),
+                command.getSubcommands().values().stream()
+                        .distinct()
+                        .filter(below -> !below.getCommandSpec().usageMessage().hidden())
+                        .flatMap(ReferencePagesTest::allIn));
+    }
+
+    private static String sectionOf(CommandLine command, List<OptionSpec> shared) {
+        List<String> listedAbove = shared.stream().map(ReferencePagesTest::textOf).toList();
+        List<OptionSpec> own = command.getCommandSpec().options().stream()
+                .filter(option -> !option.hidden() && !listedAbove.contains(textOf(option)))
+                .toList();
+        command.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, help -> help.optionListExcludingGroups(own) + help.optionListGroupSections());
         String name = command.getCommandSpec().qualifiedName();
-        String heading = name.indexOf(' ') == name.lastIndexOf(' ') ? "##" : "###";
-        String own = "%s %s\n\n```text\n%s```\n\n"
-                .formatted(heading, name, command.getUsageMessage(CommandLine.Help.Ansi.OFF));
-        return command.getSubcommands().values().stream()
-                .distinct()
-                .filter(below -> !below.getCommandSpec().usageMessage().hidden())
-                .map(ReferencePagesTest::sectionsOf)
-                .collect(Collectors.joining("", own, ""));
+        String heading = name.indexOf(' ') == name.lastIndexOf(' ') ? "## " : "### ";
+        return section(heading + name, command.getUsageMessage(CommandLine.Help.Ansi.OFF));
+    }
+
+    private static String section(String heading, String text) {
+        return "%s\n\n```text\n%s```\n\n".formatted(heading, text);
+    }
+
+    private static String textOf(OptionSpec option) {
+        return option.longestName() + " " + (option.arity().max() > 0 ? option.paramLabel() : "") + " " + List.of(option.description());
     }
 }

@@ -1,0 +1,403 @@
+package org.tallystick.node.recovery;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.StrandedHistory;
+import org.tallystick.config.ConfigException;
+import org.tallystick.config.Folders;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EnvelopeSigner;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.Reattestation;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.storage.FolderCopy;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.device.StorageException;
+
+/** One run of {@code tally recover supply}. It reads the node's data folder and its {@link OldFolder}s, and changes none of the latter. */
+final class Supply {
+    /** The age up to which a decision counts as new, and the 30 s by which two clocks may differ. */
+    private static final long COPY_DELAY_MILLIS = 120_000;
+
+    /** @param copy null for the node's own folder */
+    private record Source(Path path, @Nullable FolderCopy copy, JournalRecord.RecoveryStatus status, boolean isEmpty) {}
+
+    private final NodeConfig config;
+    private final Seat seat;
+    private final RecoveryFolder folder;
+    private final StoppedNode node;
+    private final Consumer<String> notes;
+    private final Reattestation anew;
+    private final List<FolderCopy> copies = new ArrayList<>();
+    private final List<Path> scratches = new ArrayList<>();
+
+    /** By partition, the height that some source has given without damage. */
+    private final Map<Integer, Long> wholeUpTo = new TreeMap<>();
+
+    private final Map<Integer, Long> damagedUpTo = new TreeMap<>();
+    private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
+    private boolean isAFolderUnread;
+
+    Supply(NodeConfig config, RecoveryFolder folder, StoppedNode node, Consumer<String> notes) {
+        this.config = config;
+        this.seat = config.seat();
+        this.folder = folder;
+        this.node = node;
+        this.notes = notes;
+        // Its votes promise nothing, so no journal backs them.
+        anew = new Reattestation(seat, new EnvelopeSigner(seat, config.keys().signing(), _ -> {}));
+    }
+
+    Path file() throws IOException {
+        return folder.file(seat.member(), kind());
+    }
+
+    /** The folder may be for a recovery of group 0, of which this node only follows the governance log. */
+    private RecoveryFolder.Kind kind() throws IOException {
+        boolean isOfAnotherGroup = !seat.ordersGovernance()
+                && folder.statedReportOf(seat.member())
+                        .filter(own -> own.group() == GroupTree.ROOT)
+                        .isPresent();
+        return isOfAnotherGroup ? RecoveryFolder.Kind.governanceIn(seat.groupId()) : RecoveryFolder.Kind.BATCHES;
+    }
+
+    /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
+    long write(Collection<ShownReceipt> receipts, List<Path> backups) throws IOException {
+        if (kind().equals(RecoveryFolder.Kind.BATCHES)) {
+            List<OldFolder> oldFolders = OldFolder.allOf(config, backups);
+            writeBatches(receipts, oldFolders);
+            // What one folder has given can bridge the damage in another.
+            for (long bytes = 0; !damage.isEmpty() && !oldFolders.isEmpty() && Files.size(file()) > bytes; ) {
+                bytes = Files.size(file());
+                writeBatches(receipts, oldFolders);
+            }
+        } else {
+            writeGovernance();
+        }
+        anew.ownRequests().stream()
+                .map(request -> request.batch().header())
+                .map(last -> "Partition ID " + last.partition() + " is intact up to height "
+                        + last.height() + ", but needs a new certificate there." + " Before anybody signs, "
+                        + (seat.quorum() - 1)
+                        + " other members must run `supply` with this node's file in their folder.")
+                .distinct()
+                .forEach(notes);
+        if (!isWhole()) {
+            node.noteDamage(damage);
+            throw new ConfigException(file() + " is incomplete. It has all but what is named above."
+                    + " Send it to every member all the same, and ask them all to supply. Run this again with their files in the"
+                    + " folder, since those may bridge the damage. What nobody supplies is lost.");
+        }
+        return Files.size(file());
+    }
+
+    private boolean isWhole() {
+        return damage.isEmpty() && !isAFolderUnread;
+    }
+
+    private void writeGovernance() throws IOException {
+        boolean hasCold = node.onDataFolder((store, cold) -> {
+            putBack(store);
+            return node.addColdHistory(store, cold, store.recovered(), this::suppliedAfter);
+        });
+        var _ = node.onReplica(hasCold, (replica, store, _, _) -> {
+            new SetAsideHistory(store, seat, folder).addTo(replica);
+            waitUntilLostDecisionsAreOld();
+            return writeFile(folder.statedReportOf(seat.member()).orElseThrow().number(), parts -> {
+                replica.supplyGovernance(parts::add);
+                damage.putAll(replica.damage());
+            });
+        });
+    }
+
+    private void writeBatches(Collection<ShownReceipt> receipts, List<OldFolder> oldFolders) throws IOException {
+        try {
+            writeFromAllSources(receipts, oldFolders);
+        } finally {
+            while (!copies.isEmpty()) {
+                copies.removeLast().close();
+            }
+            while (!scratches.isEmpty()) {
+                Folders.delete(scratches.removeLast());
+            }
+        }
+    }
+
+    private void writeFromAllSources(Collection<ShownReceipt> receipts, List<OldFolder> oldFolders) throws IOException {
+        Source own = node.onDataFolder((store, _) -> prepare(config.dataFolder(), null, store));
+        int number = numberToSupplyFor(own.status);
+        var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), number);
+        var reports = new ArrayList<NodeReport>();
+        folder.addReportsTo(planner, reports::add).values().forEach(notes);
+        if (planner.reporters() < seat.quorum()) {
+            throw new ConfigException("Nothing was done. What to supply follows from the reports, and " + folder.path()
+                    + " holds " + planner.reporters() + " valid ones for recovery "
+                    + number
+                    + ". Copy all members' reports there first.");
+        }
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).addRequestsAndVotesTo(anew, seat.size());
+        }
+        List<Source> sources = sourcesBeside(own, oldFolders, number);
+        // The store may hold the lost branch for which a folder was set aside, and that folder has all else of it.
+        boolean takesCold =
+                !own.isEmpty || sources.stream().noneMatch(source -> !source.isEmpty && isSetAside(source, oldFolders));
+        boolean hasCold = takesCold
+                && node.onDataFolder(
+                        (store, cold) -> node.addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
+        Optional<Digest> report = folder.statedReportOf(seat.member())
+                .filter(_ -> reports.stream().anyMatch(OwedSupplies::showsFourthLevel))
+                .map(NodeReport::digest);
+        var _ = writeFile(number, parts -> {
+            sources.stream()
+                    .flatMap(source -> Stream.ofNullable(source.status.signed()))
+                    .findFirst()
+                    .ifPresent(parts::addLastRecovery);
+            report.ifPresent(parts::addReport);
+            for (Source source : sources) {
+                add(source, hasCold, new Reading(planner, receipts, parts));
+            }
+        });
+    }
+
+    private static boolean isSetAside(Source source, List<OldFolder> oldFolders) {
+        return oldFolders.stream().anyMatch(old -> old.path().equals(source.path) && old.number() < Integer.MAX_VALUE);
+    }
+
+    /** The planner follows a member's first branch, so those of later recoveries come first. */
+    private List<Source> sourcesBeside(Source own, List<OldFolder> oldFolders, int number) throws IOException {
+        var sources = new ArrayList<>(List.of(own));
+        for (OldFolder old : oldFolders.stream()
+                .sorted(Comparator.comparingInt(OldFolder::number).reversed())
+                .toList()) {
+            if (sources.stream()
+                    .map(Supply::enactedIn)
+                    .noneMatch(enacted -> enacted < number && old.isDoneWith(enacted))) {
+                notes.accept("Reading " + old.path() + " too.");
+                prepareACopy(old.path(), true)
+                        .or(() -> prepareACopy(old.path(), false))
+                        .ifPresentOrElse(sources::add, () -> isAFolderUnread = true);
+            }
+        }
+        sources.sort(Comparator.comparingInt(Supply::enactedIn).reversed());
+        return sources;
+    }
+
+    private static int enactedIn(Source source) {
+        return source.status.enacted().number();
+    }
+
+    /** Empty if it cannot be opened. */
+    private Optional<Source> prepareACopy(Path path, boolean keepsTheIndex) {
+        try {
+            Path scratch = Files.createTempDirectory("tally-supply");
+            scratches.add(scratch);
+            var copy = new FolderCopy(path, scratch, keepsTheIndex);
+            copies.add(copy);
+            return Optional.of(node.onCopy(copy, (store, _) -> prepare(path, copy, store)));
+        } catch (StorageException | DamagedHistoryException e) {
+            noteUnread(path, keepsTheIndex, e);
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void noteUnread(Path path, boolean hasItsIndex, RuntimeException failure) {
+        notes.accept(path + " cannot be read" + (hasItsIndex ? "" : " with a new index") + ". "
+                + StoppedNode.firstLineOf(failure));
+    }
+
+    private Source prepare(Path path, @Nullable FolderCopy copy, Store store) throws IOException {
+        putBack(store);
+        RecoveredState state = store.recovered();
+        return new Source(path, copy, state.recovery(), state.partitions().isEmpty());
+    }
+
+    private void putBack(Store store) throws IOException {
+        new SetAsideHistory(store, seat, folder).putBack(StoppedNode.journalOf(store));
+    }
+
+    /** Damage may lie in the index alone. But that may be all that locates the blocks of a damaged file, so only a copy gets a new one (P1). */
+    private void add(Source source, boolean hasCold, Reading reading) throws IOException {
+        boolean isSound = source.copy == null
+                ? node.onReplica(hasCold, (replica, store, _, inCold) -> reading.add(replica, store, inCold))
+                : addCopy(source, true, reading);
+        if (!isSound) {
+            Optional<Source> rebuilt = prepareACopy(source.path, false);
+            if (rebuilt.isPresent()) {
+                var _ = addCopy(rebuilt.get(), false, reading);
+            }
+        }
+    }
+
+    private boolean addCopy(Source source, boolean hasItsIndex, Reading reading) throws IOException {
+        try {
+            return node.onCopy(
+                    Objects.requireNonNull(source.copy),
+                    (store, _) -> reading.add(
+                            new StoppedReplica(seat, store.recovered(), StoppedNode.journalOf(store), store),
+                            store,
+                            null));
+        } catch (StorageException | DamagedHistoryException e) {
+            noteUnread(source.path, hasItsIndex, e);
+            isAFolderUnread |= hasItsIndex;
+            return false;
+        }
+    }
+
+    private final class Reading {
+        private final RecoveryPlanner planner;
+        private final Collection<ShownReceipt> receipts;
+        private final SupplyFile.Parts parts;
+
+        Reading(RecoveryPlanner planner, Collection<ShownReceipt> receipts, SupplyFile.Parts parts) {
+            this.planner = planner;
+            this.receipts = receipts;
+            this.parts = parts;
+        }
+
+        /** Returns false if it met damage. */
+        boolean add(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException {
+            var setAside = new SetAsideHistory(store, seat, folder);
+            setAside.addTo(replica);
+            StoppedReplica.Spares others = (partition, height) -> setAside.after(partition, height)
+                    .or(() -> suppliedAfter(partition, height))
+                    .or(() -> replica.upToDamage(partition, height, anew));
+            store.numberedApps().forEach(parts::addApp);
+            if (inCold == null) {
+                replica.supply(planner, others, parts::add);
+            } else {
+                inCold.supply(replica, planner, others, parts::add, parts::addBeyondAGap);
+            }
+            receipts.stream()
+                    .flatMap(receipt -> Stream.of(
+                            receipt.batch().header(), receipt.checkpoint().header()))
+                    .filter(header -> header.group() == seat.groupId())
+                    .distinct()
+                    .flatMap(header -> replica.headerBeside(header).stream())
+                    .forEach(parts::addHeader);
+            List<QuorumProof> ends = replica.unreportedEnds(planner);
+            ends.forEach(parts::addEnd);
+            count(replica.damage(), store, ends);
+            return replica.damage().isEmpty();
+        }
+    }
+
+    /** A partition is damaged unless some source has given all of it that any other shows. */
+    private void count(Map<Integer, DamagedHistoryException> found, Store store, List<QuorumProof> ends) {
+        for (int partition : store.localLog().partitions()) {
+            (found.containsKey(partition) ? damagedUpTo : wholeUpTo)
+                    .merge(partition, store.height(partition), Math::max);
+        }
+        ends.stream()
+                .map(QuorumProof::leaf)
+                .filter(end -> found.containsKey(end.partition()))
+                .forEach(end -> damagedUpTo.merge(end.partition(), end.height(), Math::max));
+        found.forEach(damage::putIfAbsent);
+        damage.keySet()
+                .removeIf(partition ->
+                        wholeUpTo.getOrDefault(partition, -1L) >= damagedUpTo.getOrDefault(partition, Long.MAX_VALUE));
+    }
+
+    private interface Contents {
+        void addTo(SupplyFile.Parts parts) throws IOException;
+    }
+
+    private Path writeFile(int number, Contents contents) throws IOException {
+        return new SupplyFile(folder, seat.member(), kind())
+                .write(seat.roster().exchange(), number, config.keys().signing(), parts -> {
+                    try {
+                        contents.addTo(parts);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    anew.ownRequests().forEach(parts::addRequest);
+                    anew.ownVotes().forEach(parts::addVote);
+                    return isWhole();
+                });
+    }
+
+    /** Batches prove themselves, so the data folder need not be the one that has reported. */
+    private int numberToSupplyFor(JournalRecord.RecoveryStatus status) throws IOException {
+        int stated = folder.statedReportOf(seat.member())
+                .filter(own -> own.group() == seat.groupId())
+                .map(NodeReport::number)
+                .filter(number -> number > status.enacted().number())
+                .orElse(0);
+        int number = Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
+        if (number == 0) {
+            throw new ConfigException(
+                    "Nothing was done. Your member's node in the group that is being recovered must run"
+                            + " `tally recover report` first, and its report must be in " + folder.path() + ".");
+        }
+        return number;
+    }
+
+    /** Batches from the folder's files that can stand in for damaged ones. */
+    private Optional<CertifiedRange> suppliedAfter(int partition, long height) {
+        // What proves a range does not depend on the recovery's number.
+        var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), 1);
+        var found = new ArrayList<CertifiedRange>();
+        RecoveryFolder.PartReader<SuppliedRange> search = next -> {
+            if (found.isEmpty()) {
+                planner.provenAfter(partition, height, next).ifPresent(found::add);
+            }
+        };
+        try {
+            for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).read(search, search, _ -> {});
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return found.stream().findFirst();
+    }
+
+    /**
+     * A running node takes a decision on one member's word for up to 90 s after it was made. If it could do so after its copy, a liar
+     * could give it one that the plan then loses (P8).
+     */
+    private void waitUntilLostDecisionsAreOld() throws IOException {
+        long waitMillis = Math.clamp(
+                folder.timeOfReport(seat.member())
+                        .map(reported -> reported + COPY_DELAY_MILLIS - System.currentTimeMillis())
+                        .orElse(COPY_DELAY_MILLIS),
+                0,
+                COPY_DELAY_MILLIS);
+        if (waitMillis > 0) {
+            notes.accept("Waiting " + Math.ceilDiv(waitMillis, 1000)
+                    + " s, until your member's report is two minutes old. Leave this node stopped meanwhile.");
+            try {
+                Thread.sleep(waitMillis);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new ConfigException("Nothing was done, because the wait was interrupted.", e);
+            }
+        }
+    }
+}
