@@ -233,6 +233,7 @@ Read these first.
 | [the-hot-path-against-its-targets](the-hot-path-against-its-targets.md) | Every target of the rebuilt hot path, and for each miss its profile, its roofline and the designs that were tried. | Holds |
 | [old-controls-and-new](old-controls-and-new.md) | What real machines said of the rebuilt controls. Most targets are still missed there. | Holds |
 | [the-final-runs](the-final-runs.md) | Every run behind the present figures for one machine, with its command. | Holds |
+| [earlier-changelog](earlier-changelog.md) | What the changelog said of two earlier releases, before it was cut to the steps of an upgrade. | A record |
 | [earlier-figures](earlier-figures.md) | The tables of results from before those runs. | **Superseded** by [the-final-runs](the-final-runs.md) |
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
 | [runs-on-separate-machines](runs-on-separate-machines.md) | The runs with a machine for each node, before waves. | Holds |

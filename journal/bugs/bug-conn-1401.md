@@ -16,4 +16,4 @@ To give every group the start while MirrorMaker runs would send each new one wit
 
 **Cost.** In such an app, a new group that somebody has described before its first start reads the copied topics from their start.
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `ResumedOffsetsTest#aMovedGroupWithoutACommitGoesByItsOwnSettingUntilItsOperatorResetsIt` has taken the marked test's place. The guide now has the operator reset such a group's offsets, in place of the rule that went by a tool's question.
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `ResumedOffsetsTest#aMovedGroupWithoutACommitGoesByItsOwnSettingUntilItsOperatorResetsIt` has taken the marked test's place. The guide now has the operator reset such a group's offsets, in place of the rule that went by a tool's question.

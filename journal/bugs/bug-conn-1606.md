@@ -27,4 +27,4 @@ A second model read the argument above and agreed. Since only settings have chan
 
 **Cost.** While no gateway runs, a worker that is told to stop may wait for one. A task that hangs holds up its worker's rebalance.
 
-**How it left the list.** [A second check](../outside-the-promises.md) killed MirrorMaker, which copied 300 of 400 records again both to Kafka's own broker and to the gateway. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aNewProducersRecordIsLoggedThoughAnEarlierProducerHasLoggedTheSameBytes` holds the contract.
+**How it left the list.** [A second check](../outside-the-promises.md) killed MirrorMaker, which copied 300 of 400 records again both to Kafka's own broker and to the gateway. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aNewProducersRecordIsLoggedThoughAnEarlierProducerHasLoggedTheSameBytes` holds the contract.

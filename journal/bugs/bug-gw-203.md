@@ -28,7 +28,7 @@ So what remains is a record that was placed before its gateway could know of the
 
 **Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the closed connection, and `OneGroupDownTest#aGatewayThatIsCutOffFromGroupZeroLearnsOfAGrowthFromTheTopicsOwnGroup` fails without the last fix. What is left has a marked test in `OpenBugsTest`.
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that it needs more than f members out of the gateway's reach, and that a Kafka broker which is cut off does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `TopicsAsToldTest#aGatewayGivesAnOldCountOfPartitionsOnlyWhileMoreThanFMembersAreOutOfItsReach` has taken the marked test's place.
+**How it left the list.** [A second check](../outside-the-promises.md) found that it needs more than f members out of the gateway's reach, and that a Kafka broker which is cut off does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `TopicsAsToldTest#aGatewayGivesAnOldCountOfPartitionsOnlyWhileMoreThanFMembersAreOutOfItsReach` has taken the marked test's place.
 
 ## Seed 201006
 

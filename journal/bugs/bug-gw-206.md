@@ -18,4 +18,4 @@ An app-wide ID was tried, which would also fence a holder with other keys. `Regi
 
 **Test.** `RetriesAndTakeoversTest.aReplacedGatewayDoesNotLogWhatLayInItsSockets` and `norWhatWasOnItsWayWhenItWasCutOff`. What is left has a marked test in `OpenBugsTest`.
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aBatchWithAnUnknownOutcomeMayBeLoggedOnceBehindAnotherProducersNewerOne` has taken the marked test's place.
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `RetriesAndTakeoversTest#aBatchWithAnUnknownOutcomeMayBeLoggedOnceBehindAnotherProducersNewerOne` has taken the marked test's place.

@@ -23,7 +23,7 @@ A roll call for lone readers lost against that. Each would have asked a quorum e
 
 **What remains.** P5 lets a lone reader read on from a single member. One that is cut off cannot hear of a newcomer, and looks dead to it. Either both read, or nobody may ever follow a reader that has died. It is stopped once it is back.
 A consumer that assigns itself is no member of its group, and its fetches name none. Its questions and commits look like those of a tool that resets offsets, which must work beside a reader.
-[A second check](../outside-the-promises.md) found that Kafka's own broker lets it read beside a group's members too, so that case is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves), and its test passes.
+[A second check](../outside-the-promises.md) found that Kafka's own broker lets it read beside a group's members too, so that case is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves), and its test passes.
 A member that sets its own offsets never asks for any, and that question is where members wait. It would have to wait for its assignment instead, which would hold up its group's other topics too. That was not tried.
 
 **Tests.** In `GroupSubscriberTest`, the five from `#aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads` on. In `FencedReaderTest`, `#aResetStopsASubscriberThatSharesTheTopic` and the next four, of which the last is marked for what remains.

@@ -31,4 +31,4 @@ A send that the app has begun meanwhile can overtake it, as kafkajs itself lets 
 **A topic of one partition** had no marks for such records, so any lost answer doubled them if it grew before the retry. kafkajs's requests now have a mark there too, for a second round trip. `UnnamedLibrary` knows kafkajs by its version of the request and by a field that it fills with 0, so Python's clients do not pay.
 One record is then led back. Several are never again dealt to one partition, so their send fails aloud. `KafkajsThroughFaultsTest#withoutItRecordsWithoutAKeyAreNotDoubledWhenATopicOfOnePartitionGrows` runs the real kafkajs, and shows a double in both stories without the fix.
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aRetryThatKafkajsMovesAfterGivingUpUnnoticedIsLoggedOnceInEachOfItsPartitions` has taken the marked test's place.
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aRetryThatKafkajsMovesAfterGivingUpUnnoticedIsLoggedOnceInEachOfItsPartitions` has taken the marked test's place.

@@ -15,4 +15,4 @@ However many tries the gateway asks for, as many events look the same, and each 
 
 **Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `KafkajsRetryTest#twoEqualEventsWithPresentTimestampsUnderOneNumberAreBothLoggedWithTheFirstTimestamp` has taken the marked test's place.
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `KafkajsRetryTest#twoEqualEventsWithPresentTimestampsUnderOneNumberAreBothLoggedWithTheFirstTimestamp` has taken the marked test's place.

@@ -9,7 +9,7 @@ There was room for only 4,096, because every write held them all.
 **Fix.** A mark also goes when the connection's next batch in one of its partitions numbers on from it. So a producer that gets its answers holds at most one for each partition, and the tester's case needs 10,800.
 `MarkWrites` now writes all marks only now and then, and otherwise what differs from that write. So there is room for 28,000, and the tester's writes take under 8 KB on average in place of 147 KB.
 
-No mark is dropped earlier than that, since a client may have any back-off. So the room is still a [limit](../../docs/guides/gateway.md#limits), of the same order as that on pairs of a producer and a partition:
+No mark is dropped earlier than that, since a client may have any back-off. So the room is still a [limit](../../docs/reference/gateway.md#limits), of the same order as that on pairs of a producer and a partition:
 by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number. Producers in topics that can trim soon [may take half of it](bug-new-kafka-15.md).
 
 **Tests.** `KafkajsRetryTest#anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll` and `MovedRetriesTest#aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fail without the fix.

@@ -38,4 +38,4 @@ What is left is a late try behind a late question for the partitions, which is m
 
 **Why it has no fix.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
 
-**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/guides/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aLateTryOfKafkajsIsLoggedBesideItsRetryOnlyBehindALateQuestionForThePartitions` has taken the marked test's place.
+**How it left the list.** [A second check](../outside-the-promises.md) found that the client brings it about, and that Kafka's own broker does the same. It is now in [the gateway's guide](../../docs/reference/gateway.md#what-kafkas-clients-bring-about-themselves). `MovedRetriesTest#aLateTryOfKafkajsIsLoggedBesideItsRetryOnlyBehindALateQuestionForThePartitions` has taken the marked test's place.

@@ -1,28 +1,28 @@
 package org.tallystick.acceptance.cli;
 
-import picocli.CommandLine.Model.UsageMessageSpec;
-import picocli.CommandLine.Model.OptionSpec;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.cli.Tally;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Model.UsageMessageSpec;
 
 /** The pages of commands and settings say what the code does. {@link OperationsTest} makes that of the metrics. */
 class ReferencePagesTest {
-    private static final int USES_OF_A_SHARED_OPTION = 6;
+    private static final int USES_OF_A_SHARED_OPTION = 10;
 
     @Test
     void thePageOfCommandsIsTheirHelp() throws IOException {
@@ -71,11 +71,15 @@ class ReferencePagesTest {
     }
 
     private static String sectionOf(CommandLine command, List<OptionSpec> shared) {
-        List<String> listedAbove = shared.stream().map(ReferencePagesTest::textOf).toList();
+        List<String> listedAbove =
+                shared.stream().map(ReferencePagesTest::textOf).toList();
         List<OptionSpec> own = command.getCommandSpec().options().stream()
                 .filter(option -> !option.hidden() && !listedAbove.contains(textOf(option)))
                 .toList();
-        command.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, help -> help.optionListExcludingGroups(own) + help.optionListGroupSections());
+        command.getHelpSectionMap()
+                .put(
+                        UsageMessageSpec.SECTION_KEY_OPTION_LIST,
+                        help -> help.optionListExcludingGroups(own) + help.optionListGroupSections());
         String name = command.getCommandSpec().qualifiedName();
         String heading = name.indexOf(' ') == name.lastIndexOf(' ') ? "## " : "### ";
         return section(heading + name, command.getUsageMessage(CommandLine.Help.Ansi.OFF));
@@ -86,6 +90,7 @@ class ReferencePagesTest {
     }
 
     private static String textOf(OptionSpec option) {
-        return option.longestName() + " " + (option.arity().max() > 0 ? option.paramLabel() : "") + " " + List.of(option.description());
+        return option.longestName() + " " + (option.arity().max() > 0 ? option.paramLabel() : "") + " "
+                + List.of(option.description());
     }
 }
