@@ -392,6 +392,13 @@ public final class GroupPositions {
         return foundMillis > 0 && foundMillis > nowMillis - Retention.DEFAULT.millis();
     }
 
+    public static Set<TopicPartition> partitionsIn(List<PositionWarning> warnings, Reason reason) {
+        return warnings.stream()
+                .filter(warning -> warning.reason() == reason)
+                .flatMap(warning -> warning.partitions().stream())
+                .collect(Collectors.toSet());
+    }
+
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */
     public CompletableFuture<List<PositionWarning>> warningsAbout(
             Collection<TopicPartition> partitions, TallyClient client) {

@@ -8,8 +8,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.GroupPositions.Starts;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -21,11 +24,18 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.CopyNotes;
+import org.tallystick.client.positions.Resumption;
+import org.tallystick.client.positions.Resumption.Cause;
+import org.tallystick.client.positions.Resumption.Verdict;
 import org.tallystick.ledger.governance.TopicLayout;
 
-/** What a native reader asks the members, and tells its application, before it goes on from a group's positions. It writes nothing. */
+/** Finds the facts for a native reader's {@link Resumption}, tells its application what is in doubt, and locates its starts. It writes nothing. */
 final class StartFinder {
     private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
+    private static final String START_EARLIER = " So nothing was read. Start at the earliest"
+            + " message or at a time: for `tally subscribe`, with --from-beginning or --since.";
+    private static final String SAVE_OR_LISTEN =
+            " Nothing was read. To go on, save the right position, or pass a listener for such warnings.";
 
     private record Doubt(
             Reason reason,
@@ -45,155 +55,186 @@ final class StartFinder {
     /** Reports what is in doubt, and finds where {@code otherwise} lies in the partitions that have no position to go on from. */
     CompletableFuture<Starts> prepare(
             GroupPositions positions, TopicLayout topic, List<TopicPartition> partitions, Start otherwise) {
-        List<TopicPartition> fresh = positions.withoutPosition(partitions).stream()
-                .filter(partition -> !positions.isAddedSince(topic, partition.partition()))
-                .toList();
-        // The loss counts for as long as positions last, so that it is also met with in the reader's other topics.
-        if (positions.hasLostNativeSaves(positions.readAtMillis())) {
-            requireNoSkip(new PositionWarning(Reason.EXPIRED, fresh), otherwise);
-        }
-        return notInTheLog(positions, partitions).thenCompose(unfounded -> {
-            var warning = new PositionWarning(
-                    Reason.NOT_IN_THE_LOG,
-                    partitions.stream().filter(unfounded::containsKey).toList());
-            requireNoSkip(warning, otherwise);
-            reportOnce(warning, positions, otherwise);
-            var unbegun = new ArrayList<>(fresh);
-            unbegun.addAll(warning.partitions());
-            return report(positions, partitions, otherwise)
-                    .thenCompose(told -> startIn(topic, positions, fresh, otherwise))
-                    .thenCompose(start -> locate(unbegun, start)
-                            .thenCompose(located ->
-                                    heedRecoveries(fresh, start).thenApply(heeded -> new Starts(located, unfounded))));
+        var causes = new Causes(positions, topic);
+        return judge(positions, partitions, otherwise, causes::holds).thenCompose(verdicts -> {
+            var unbegun = new ArrayList<>(positions.withoutPosition(partitions));
+            unbegun.removeAll(Set.copyOf(those(Cause.ADDED, partitions, verdicts)));
+            List<TopicPartition> unfounded = those(Cause.NOT_IN_THE_LOG, partitions, verdicts);
+            unbegun.addAll(unfounded);
+            // That a topic is a copy holds for all of its partitions.
+            return locate(unbegun, those(Cause.COPIED, partitions, verdicts).isEmpty() ? otherwise : Start.earliest())
+                    .thenApply(located -> new Starts(
+                            located,
+                            unfounded.stream()
+                                    .collect(Collectors.toMap(
+                                            Function.identity(),
+                                            partition -> Objects.requireNonNull(positions.in(partition))))));
         });
     }
 
-    /** MirrorMaker copies no offset for a group that is far behind. */
-    private CompletableFuture<Start> startIn(
-            TopicLayout topic, GroupPositions positions, List<TopicPartition> fresh, Start otherwise) {
-        if (fresh.isEmpty() || !isAtTheEnd(otherwise) || !positions.isMoved()) {
-            return CompletableFuture.completedFuture(otherwise);
+    /** For positions that it has just written, which another key may have changed since they were prepared. */
+    CompletableFuture<?> report(GroupPositions positions, List<TopicPartition> partitions, Start otherwise) {
+        return judge(positions, partitions, otherwise, (cause, partition) -> CompletableFuture.completedFuture(false));
+    }
+
+    /** It fails if the reader is refused. A line in a log does not tell an application that it may be about to skip messages. */
+    private CompletableFuture<Map<TopicPartition, Verdict>> judge(
+            GroupPositions positions,
+            List<TopicPartition> partitions,
+            Start otherwise,
+            BiFunction<Cause, TopicPartition, CompletableFuture<Boolean>> otherCauses) {
+        var reader = new Resumption.Native(
+                otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT, onWarning != null);
+        var verdicts = new ConcurrentHashMap<TopicPartition, Verdict>();
+        return positions.warningsAbout(partitions, client).thenCompose(warnings -> {
+            Set<TopicPartition> suspect = GroupPositions.partitionsIn(warnings, Reason.REVOKED_KEY);
+            return forAll(
+                            partitions,
+                            partition -> Resumption.decide(
+                                            reader,
+                                            positions.in(partition) != null,
+                                            cause -> cause == Cause.REVOKED_KEY || cause == Cause.CLEARED
+                                                    ? CompletableFuture.completedFuture(suspect.contains(partition)
+                                                            && maySkip(partition, positions))
+                                                    : otherCauses.apply(cause, partition))
+                                    .thenAccept(verdict -> verdict.ifPresent(found -> verdicts.put(partition, found))))
+                    .thenApply(decided -> {
+                        refuse(Reason.EXPIRED, partitions, verdicts, START_EARLIER, Cause.EXPIRED);
+                        refuse(Reason.NOT_IN_THE_LOG, partitions, verdicts, START_EARLIER, Cause.NOT_IN_THE_LOG);
+                        refuse(
+                                Reason.REVOKED_KEY,
+                                partitions,
+                                verdicts,
+                                SAVE_OR_LISTEN,
+                                Cause.REVOKED_KEY,
+                                Cause.CLEARED);
+                        reportOnce(
+                                new PositionWarning(
+                                        Reason.NOT_IN_THE_LOG, those(Cause.NOT_IN_THE_LOG, partitions, verdicts)),
+                                positions);
+                        warnings.forEach(warning -> reportOnce(warning, positions));
+                        refuse(Reason.RECOVERY, partitions, verdicts, START_EARLIER, Cause.RECOVERY);
+                        return verdicts;
+                    });
+        });
+    }
+
+    private static boolean maySkip(TopicPartition suspect, GroupPositions positions) {
+        Bookmark bookmark = positions.in(suspect);
+        return bookmark == null
+                ? positions.hasRecentLoss(Reason.REVOKED_KEY, positions.readAtMillis())
+                : bookmark.nextOffset() > 0 || bookmark.fromTimeMillis() > 0;
+    }
+
+    private static List<TopicPartition> those(
+            Cause cause, List<TopicPartition> partitions, Map<TopicPartition, Verdict> verdicts) {
+        return partitions.stream()
+                .filter(partition -> verdicts.containsKey(partition)
+                        && verdicts.get(partition).cause() == cause)
+                .toList();
+    }
+
+    private static void refuse(
+            Reason reason,
+            List<TopicPartition> partitions,
+            Map<TopicPartition, Verdict> verdicts,
+            String advice,
+            Cause... causes) {
+        List<Verdict> refusals = Stream.of(causes)
+                .map(cause -> new Verdict(cause, Resumption.Remedy.REFUSE))
+                .toList();
+        List<TopicPartition> refused = partitions.stream()
+                .filter(partition -> verdicts.containsKey(partition) && refusals.contains(verdicts.get(partition)))
+                .toList();
+        if (!refused.isEmpty()) {
+            throw new ClientException(Failure.POSITION_EXPIRED, new PositionWarning(reason, refused) + advice);
         }
-        return CopyNotes.mayBeACopy(
-                        topic.name(),
-                        note -> PositionStore.ofKafkaGroups(client, note.tableIndex())
-                                .readPositions()
-                                .thenApply(table -> table.numberOf(note) > 0))
-                .thenApply(isCopy -> isCopy ? Start.earliest() : otherwise);
     }
 
-    /** Every new reader looks like one whose positions a recovery has lost, so this holds up only those that would pass messages. */
-    private CompletableFuture<Void> heedRecoveries(List<TopicPartition> fresh, Start otherwise) {
-        if (fresh.isEmpty() || !isAtTheEnd(otherwise)) {
-            return CompletableFuture.completedFuture(null);
+    /** Finds out which causes hold in one topic. What concerns all of its partitions, it asks once. */
+    private final class Causes {
+        private final GroupPositions positions;
+        private final TopicLayout topic;
+        private final Map<Cause, CompletableFuture<Boolean>> ofTheTopic = new ConcurrentHashMap<>();
+
+        Causes(GroupPositions positions, TopicLayout topic) {
+            this.positions = positions;
+            this.topic = topic;
         }
-        Set<TopicPartition> withMessages = ConcurrentHashMap.newKeySet();
-        return GroupPositions.mayBeLostInARecovery(client)
-                .thenCompose(mayBeLost -> forAll(
-                        mayBeLost ? fresh : List.of(),
-                        partition -> client.spanOfOffsets(partition).thenAccept(span -> {
-                            if (span.possiblyStale() || span.holds(span.start().nextOffset())) {
-                                withMessages.add(partition);
-                            }
-                        })))
-                .thenRun(() -> requireNoSkip(
-                        new PositionWarning(
-                                Reason.RECOVERY,
-                                fresh.stream().filter(withMessages::contains).toList()),
-                        otherwise));
-    }
 
-    private static void requireNoSkip(PositionWarning warning, Start otherwise) {
-        if (!warning.partitions().isEmpty() && isAtTheEnd(otherwise)) {
-            throw new ClientException(
-                    Failure.POSITION_EXPIRED,
-                    warning + " So nothing was read. Start at the earliest"
-                            + " message or at a time: for `tally subscribe`, with --from-beginning or --since.");
+        CompletableFuture<Boolean> holds(Cause cause, TopicPartition partition) {
+            return switch (cause) {
+                case ADDED -> CompletableFuture.completedFuture(positions.isAddedSince(topic, partition.partition()));
+                // The loss counts for as long as positions last, so that it is also met with in the reader's other
+                // topics.
+                case EXPIRED ->
+                    CompletableFuture.completedFuture(positions.hasLostNativeSaves(positions.readAtMillis()));
+                case NOT_IN_THE_LOG ->
+                    positions.isBareCommit(partition)
+                            ? isNotInTheLog(partition)
+                            : CompletableFuture.completedFuture(false);
+                case COPIED ->
+                    positions.isMoved()
+                            ? ofTheTopic.computeIfAbsent(cause, any -> mayBeACopy())
+                            : CompletableFuture.completedFuture(false);
+                case RECOVERY ->
+                    ofTheTopic
+                            .computeIfAbsent(cause, any -> GroupPositions.mayBeLostInARecovery(client))
+                            .thenCompose(mayBeLost ->
+                                    mayBeLost ? hasMessages(partition) : CompletableFuture.completedFuture(false));
+                default -> throw new IllegalArgumentException(cause.name());
+            };
+        }
+
+        private CompletableFuture<Boolean> mayBeACopy() {
+            return CopyNotes.mayBeACopy(
+                    topic.name(),
+                    note -> PositionStore.ofKafkaGroups(client, note.tableIndex())
+                            .readPositions()
+                            .thenApply(table -> table.numberOf(note) > 0));
+        }
+
+        /** Every new reader looks like one whose positions a recovery has lost, so only those are held up that would pass messages. */
+        private CompletableFuture<Boolean> hasMessages(TopicPartition partition) {
+            return client.spanOfOffsets(partition)
+                    .thenApply(span ->
+                            span.possiblyStale() || span.holds(span.start().nextOffset()));
+        }
+
+        /** Anything can be committed through the gateway. A reader that waited for such an offset would pass all messages below it. */
+        private CompletableFuture<Boolean> isNotInTheLog(TopicPartition partition) {
+            long offset = Objects.requireNonNull(positions.in(partition)).nextOffset();
+            int recovery = positions.factsOf(partition).recovery();
+            return client.spanOfOffsets(partition).thenCompose(span -> {
+                boolean isReached = offset <= span.end().nextOffset();
+                if (!isReached && span.possiblyStale()) {
+                    throw new ClientException(
+                            Failure.UNAVAILABLE,
+                            "Too few members answered to show that " + partition
+                                    + " has reached the group's offset. Check their status, then try again.");
+                }
+                return isReached && recovery != CommitFacts.UNKNOWN_RECOVERY
+                        ? client.keptUpTo(partition, offset, recovery).thenApply(kept -> kept != offset)
+                        : CompletableFuture.completedFuture(!isReached);
+            });
         }
     }
 
-    CompletableFuture<Void> report(GroupPositions positions, List<TopicPartition> partitions, Start otherwise) {
-        return positions
-                .warningsAbout(partitions, client)
-                .thenAccept(warnings -> warnings.forEach(warning -> reportOnce(warning, positions, otherwise)));
-    }
-
-    private void reportOnce(PositionWarning warning, GroupPositions positions, Start otherwise) {
+    private void reportOnce(PositionWarning warning, GroupPositions positions) {
         List<Doubt> news = warning.partitions().stream()
                 .map(partition -> new Doubt(warning.reason(), partition, positions.in(partition)))
                 .filter(doubt -> !reported.contains(doubt))
                 .toList();
         if (!news.isEmpty()) {
-            tell(
-                    new PositionWarning(
-                            warning.reason(),
-                            news.stream().map(Doubt::partition).toList()),
-                    positions,
-                    otherwise);
+            var told = new PositionWarning(
+                    warning.reason(), news.stream().map(Doubt::partition).toList());
+            if (onWarning != null) {
+                onWarning.accept(told);
+            } else {
+                LOG.log(System.Logger.Level.WARNING, told.toString());
+            }
             reported.addAll(news);
         }
-    }
-
-    /** A line in a log does not tell an application that it may be about to skip messages. */
-    private void tell(PositionWarning warning, GroupPositions positions, Start otherwise) {
-        if (onWarning != null) {
-            onWarning.accept(warning);
-        } else if (warning.reason() == Reason.REVOKED_KEY && maySkip(warning.partitions(), positions, otherwise)) {
-            throw new ClientException(
-                    Failure.POSITION_EXPIRED,
-                    warning
-                            + " Nothing was read. To go on, save the right position, or pass a listener for such warnings.");
-        } else {
-            LOG.log(System.Logger.Level.WARNING, warning.toString());
-        }
-    }
-
-    private static boolean maySkip(List<TopicPartition> doubted, GroupPositions positions, Start otherwise) {
-        boolean mayBeCleared = positions.hasRecentLoss(Reason.REVOKED_KEY, positions.readAtMillis());
-        return doubted.stream().anyMatch(partition -> {
-            Bookmark bookmark = positions.in(partition);
-            return bookmark == null
-                    ? mayBeCleared && isAtTheEnd(otherwise)
-                    : bookmark.nextOffset() > 0 || bookmark.fromTimeMillis() > 0;
-        });
-    }
-
-    private static boolean isAtTheEnd(Start start) {
-        return start == Start.Landmark.END || start == Start.Landmark.LATEST_CHECKPOINT;
-    }
-
-    /** Anything can be committed through the gateway. A reader that waited for such an offset would pass all messages below it. */
-    private CompletableFuture<Map<TopicPartition, Bookmark>> notInTheLog(
-            GroupPositions positions, List<TopicPartition> partitions) {
-        var unfounded = new ConcurrentHashMap<TopicPartition, Bookmark>();
-        return forAll(partitions.stream().filter(positions::isBareCommit).toList(), partition -> {
-                    Bookmark commit = Objects.requireNonNull(positions.in(partition));
-                    return isInTheLog(
-                                    partition,
-                                    commit.nextOffset(),
-                                    positions.factsOf(partition).recovery())
-                            .thenAccept(isIn -> {
-                                if (!isIn) {
-                                    unfounded.put(partition, commit);
-                                }
-                            });
-                })
-                .thenApply(checked -> unfounded);
-    }
-
-    private CompletableFuture<Boolean> isInTheLog(TopicPartition partition, long offset, int recovery) {
-        return client.spanOfOffsets(partition).thenCompose(span -> {
-            boolean isReached = offset <= span.end().nextOffset();
-            if (!isReached && span.possiblyStale()) {
-                throw new ClientException(
-                        Failure.UNAVAILABLE,
-                        "Too few members answered to show that " + partition
-                                + " has reached the group's offset. Check their status, then try again.");
-            }
-            return isReached && recovery != CommitFacts.UNKNOWN_RECOVERY
-                    ? client.keptUpTo(partition, offset, recovery).thenApply(kept -> kept == offset)
-                    : CompletableFuture.completedFuture(isReached);
-        });
     }
 
     private CompletableFuture<Map<TopicPartition, Bookmark>> locate(List<TopicPartition> partitions, Start start) {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.GroupPositions;
@@ -19,25 +22,23 @@ import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.PositionWarning;
+import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.Resumption;
+import org.tallystick.client.positions.Resumption.Cause;
+import org.tallystick.client.positions.Resumption.Verdict;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.app.LastRecoveries;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
-import org.tallystick.gateway.habits.MirrorMakerIds;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 
-/**
- * Turns a {@link PositionWarning}, for which Kafka's protocol has no room, into an answer that skips nothing.
- *
- * <p>An offset that a revoked key may have moved is refused until somebody commits another, or the same again. Where an offset may have
- * been lost, the consumer is given the partition's start. It is not refused there, because a new group looks just the same.
- */
+/** Finds the facts for the {@link Resumption} of a Kafka group, and gives its verdicts as offsets. Make one for each request. */
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
@@ -49,6 +50,7 @@ final class DoubtedOffsets {
             "Not committed. A recovery may have lost the group's offset, so this is the start.";
     private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
+    private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
 
     private final GatewayApp app;
     private final LastRecoveries recoveries;
@@ -64,6 +66,13 @@ final class DoubtedOffsets {
     private final Map<TopicPartition, Bookmark> runStarts = new ConcurrentHashMap<>();
 
     private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Long> keptUpTo = new ConcurrentHashMap<>();
+    private final Set<TopicPartition> unbegun = ConcurrentHashMap.newKeySet();
+    private Set<TopicPartition> expired = Set.of();
+    private Set<TopicPartition> suspect = Set.of();
+
+    /** Whether the group has run through a recovery that may have lost offsets. Empty if there has been none. */
+    private @Nullable CompletableFuture<Optional<Boolean>> isOlderThanALoss;
 
     DoubtedOffsets(
             GatewayApp app,
@@ -84,9 +93,7 @@ final class DoubtedOffsets {
 
     /** Where a consumer goes on in these partitions. */
     CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, long origin) {
-        return findStarts(partitions, origin)
-                .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
-                .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
+        return decide(new Resumption.Kafka(false), partitions, partitions, origin)
                 .thenCompose(_ -> shown(saved.with(starts), partitions));
     }
 
@@ -100,28 +107,24 @@ final class DoubtedOffsets {
     CompletableFuture<Resumed> resolveAll(Bookmarks all, long origin) {
         Set<String> topics =
                 all.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        Set<TopicPartition> unbegun = ConcurrentHashMap.newKeySet();
+        Set<TopicPartition> others = ConcurrentHashMap.newKeySet();
         return Futures.forEach(
                         topics,
                         name -> unlessUnreadable(app.topic(ReceiptTopics.topicBehind(name))
-                                .thenAccept(topic -> IntStream.range(0, topic.partitionCount())
+                                .thenApply(topic -> others.addAll(IntStream.range(0, topic.partitionCount())
                                         .mapToObj(index -> new TopicPartition(name, index))
-                                        .filter(partition -> !hasOffset(partition))
-                                        .forEach(unbegun::add))))
-                .thenCompose(_ -> findStarts(List.copyOf(unbegun), origin))
-                .thenCombine(
-                        Futures.forEach(all.byPartition().keySet(), this::setBackIfLost), (_, _) -> all.with(starts))
+                                        .filter(partition -> positions.in(partition) == null)
+                                        .toList()))))
+                .thenCompose(_ -> decide(
+                        new Resumption.Kafka(true),
+                        Stream.concat(
+                                        others.stream(),
+                                        all.byPartition().keySet().stream().filter(saved.byPartition()::containsKey))
+                                .toList(),
+                        others,
+                        origin))
+                .thenApply(_ -> all.with(starts))
                 .thenCompose(found -> shown(found, found.byPartition().keySet()));
-    }
-
-    private CompletableFuture<?> findStarts(List<TopicPartition> partitions, long origin) {
-        return positions
-                .warningsAbout(partitions, app.client())
-                .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
-                .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
-                .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
-                .thenCompose(_ -> Futures.forEach(partitions, this::goOnIfRunning))
-                .thenCompose(_ -> startIfRecovered(partitions, origin));
     }
 
     /** What is to be noted where {@link #resolve} has found the group to be new. */
@@ -129,136 +132,180 @@ final class DoubtedOffsets {
         return firstStarts;
     }
 
-    /** See {@link MirrorMakerIds}. */
-    private CompletableFuture<Void> startIfCopied(TopicPartition asked) {
-        if (hasOffset(asked)) {
-            return CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> decide(
+            Resumption.Kafka reader,
+            List<TopicPartition> partitions,
+            Collection<TopicPartition> warnedOf,
+            long origin) {
+        return positions
+                .warningsAbout(warnedOf, app.client())
+                .thenCompose(warnings -> {
+                    warnings.forEach(warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
+                    expired = GroupPositions.partitionsIn(warnings, Reason.EXPIRED);
+                    suspect = GroupPositions.partitionsIn(warnings, Reason.REVOKED_KEY);
+                    return Futures.forEach(
+                            partitions,
+                            asked -> Resumption.decide(
+                                            reader, positions.in(asked) != null, cause -> holds(cause, asked, origin))
+                                    .thenCompose(verdict -> verdict.map(found -> unlessUnreadable(
+                                                    carryOut(found, asked).thenApply(_ -> true)))
+                                            .orElse(NO)));
+                })
+                .thenRun(this::logARecovery);
+    }
+
+    private CompletableFuture<Boolean> holds(Cause cause, TopicPartition asked, long origin) {
+        return switch (cause) {
+            case REVOKED_KEY ->
+                suspect.contains(asked)
+                        ? unlessUnreadable(startOf(asked).thenApply(start -> offsetIn(asked) != start))
+                        : NO;
+            case NOT_IN_THE_LOG -> isLost(asked);
+            case LONG_OUTDATED ->
+                isALowerBound(asked)
+                        ? unlessUnreadable(startOf(asked).thenApply(start -> offsetIn(asked) < start))
+                        : NO;
+            case ADDED -> isAdded(asked);
+            case EXPIRED -> CompletableFuture.completedFuture(expired.contains(asked) && isRecent(Reason.EXPIRED));
+            case CLEARED -> CompletableFuture.completedFuture(suspect.contains(asked) && isRecent(Reason.REVOKED_KEY));
+            case COPIED -> positions.isMoved() ? unlessUnreadable(isCopy.apply(asked.topic())) : NO;
+            case RUNNING -> CompletableFuture.completedFuture(begunAt(asked) >= 0);
+            case RECOVERY -> hasRunThroughALoss(asked, origin);
+        };
+    }
+
+    private CompletableFuture<?> carryOut(Verdict verdict, TopicPartition asked) {
+        Cause cause = verdict.cause();
+        return switch (verdict.remedy()) {
+            case REFUSE -> CompletableFuture.failedFuture(refusalOf(asked));
+            case GO_TO_THE_KNOWN_PLACE -> cause == Cause.RUNNING ? goOnFromItsBeginning(asked) : setBack(asked);
+            case GO_TO_THE_START ->
+                (cause == Cause.ADDED || cause == Cause.RECOVERY ? startUnlessDown(asked) : startOf(asked))
+                        .thenAccept(start -> giveTheStart(cause, asked, start));
+            case NONE, BEGIN_ANEW -> throw new IllegalArgumentException(verdict.toString());
+        };
+    }
+
+    private void giveTheStart(Cause cause, TopicPartition asked, long start) {
+        if (cause == Cause.LONG_OUTDATED) {
+            LOG.warn(
+                    "The group {} of {} has no exact offset in {}, as it began at a time or had several keys. The records from {} up to {} have"
+                            + " expired, and it goes on there. Check that the app has processed them.",
+                    group,
+                    app.name(),
+                    asked,
+                    offsetIn(asked),
+                    start);
         }
-        return unlessUnreadable(isCopy.apply(asked.topic())
-                .thenCompose(isCopied -> isCopied
-                        ? startOf(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, MOVED_NOTE)))
-                        : CompletableFuture.completedFuture(null)));
+        String note = switch (cause) {
+            case ADDED -> ADDED_NOTE;
+            case COPIED -> MOVED_NOTE;
+            case RECOVERY -> RECOVERED_NOTE;
+            default -> NOTE;
+        };
+        starts.put(asked, new Bookmark(start, null, note));
+    }
+
+    private long offsetIn(TopicPartition asked) {
+        return Objects.requireNonNull(positions.in(asked)).nextOffset();
+    }
+
+    private boolean isRecent(Reason reason) {
+        return positions.hasRecentLoss(reason, positions.readAtMillis());
+    }
+
+    private boolean isALowerBound(TopicPartition asked) {
+        return positions.isLowestOfSeveral(asked)
+                || (offsetIn(asked) == 0
+                        && Objects.requireNonNull(positions.in(asked)).fromTimeMillis() > 0);
     }
 
     /** Only a group that has run through the recovery is known not to be new. */
-    private CompletableFuture<?> startIfRecovered(List<TopicPartition> partitions, long origin) {
-        List<TopicPartition> unbegun = partitions.stream()
-                .filter(asked -> !hasOffset(asked)
-                        && !runStarts.containsKey(asked)
-                        && Names.isValid(ReceiptTopics.partitionBehind(asked).topic()))
-                .toList();
-        if (unbegun.isEmpty() || origin == RunOrigins.NONE) {
-            return CompletableFuture.completedFuture(null);
+    private synchronized CompletableFuture<Boolean> hasRunThroughALoss(TopicPartition asked, long origin) {
+        if (origin == RunOrigins.NONE
+                || !Names.isValid(ReceiptTopics.partitionBehind(asked).topic())) {
+            return NO;
         }
-        return GroupPositions.mayBeLostInARecovery(app.client())
-                .thenCompose(mayBeLost -> mayBeLost
-                        ? GroupPositions.recoveriesOfRegisters(app.client())
-                                .thenCompose(present -> startIfOlder(origin < present, unbegun))
-                        : CompletableFuture.completedFuture(null));
+        unbegun.add(asked);
+        if (isOlderThanALoss == null) {
+            isOlderThanALoss = GroupPositions.mayBeLostInARecovery(app.client())
+                    .thenCompose(mayBeLost -> mayBeLost
+                            ? GroupPositions.recoveriesOfRegisters(app.client())
+                                    .thenApply(present -> Optional.of(origin < present))
+                            : CompletableFuture.completedFuture(Optional.empty()));
+        }
+        return isOlderThanALoss.thenApply(isOlder -> isOlder.orElse(false));
     }
 
-    private CompletableFuture<List<Void>> startIfOlder(boolean isOlder, List<TopicPartition> unbegun) {
-        if (caller.hasJoined()) {
-            LOG.warn(
-                    "The group {} of {} {}. {}",
-                    group,
-                    app.name(),
-                    isOlder ? "is given the start" : "is taken for new, and begins where its own setting says",
-                    new PositionWarning(PositionWarning.Reason.RECOVERY, unbegun));
+    private synchronized void logARecovery() {
+        if (isOlderThanALoss != null && caller.hasJoined()) {
+            isOlderThanALoss
+                    .join()
+                    .ifPresent(isOlder -> LOG.warn(
+                            "The group {} of {} {}. {}",
+                            group,
+                            app.name(),
+                            isOlder ? "is given the start" : "is taken for new, and begins where its own setting says",
+                            new PositionWarning(Reason.RECOVERY, List.copyOf(unbegun))));
         }
-        return Futures.forEach(
-                isOlder ? unbegun : List.of(),
-                asked -> unlessUnreadable(startUnlessDown(asked)
-                        .thenAccept(start -> starts.put(asked, new Bookmark(start, null, RECOVERED_NOTE)))));
-    }
-
-    private boolean hasOffset(TopicPartition asked) {
-        return saved.byPartition().containsKey(asked) || starts.containsKey(asked);
     }
 
     /** See {@link FirstReads}. */
-    private CompletableFuture<Void> goOnIfRunning(TopicPartition asked) {
-        if (hasOffset(asked)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        long begunAt = positions.numberOf(TableNote.ofRunFrom(group, asked)) - 1;
-        if (begunAt < 0) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return unlessUnreadable(startUnlessDown(asked)
-                .thenCompose(start -> KafkaOffsets.inTheLog(begunAt) < start
+    private long begunAt(TopicPartition asked) {
+        return positions.numberOf(TableNote.ofRunFrom(group, asked)) - 1;
+    }
+
+    private CompletableFuture<Void> goOnFromItsBeginning(TopicPartition asked) {
+        return startUnlessDown(asked)
+                .thenCompose(start -> KafkaOffsets.inTheLog(begunAt(asked)) < start
                         ? app.numbers().start(ReceiptTopics.partitionBehind(asked))
-                        : CompletableFuture.completedFuture(begunAt))
-                .thenAccept(offset -> runStarts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
+                        : CompletableFuture.completedFuture(begunAt(asked)))
+                .thenAccept(offset -> runStarts.put(asked, new Bookmark(offset, null, RUN_NOTE)));
     }
 
     /** After a loss, new records take the log's offsets of those that the group had read. */
-    private CompletableFuture<Void> setBackIfLost(TopicPartition asked) {
-        Bookmark stored = saved.byPartition().get(asked);
+    private CompletableFuture<Boolean> isLost(TopicPartition asked) {
         long recovery = positions.recoveryOf(asked);
-        if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
-            return CompletableFuture.completedFuture(null);
+        if (recovery == CommitFacts.UNKNOWN_RECOVERY) {
+            return NO;
         }
         TopicPartition partition = ReceiptTopics.partitionBehind(asked);
         return unlessUnreadable(recoveries
                 .of(partition)
-                .thenCompose(last -> recoveries.keptUpTo(partition, stored.nextOffset(), recovery, last.number()))
-                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept)));
+                .thenCompose(last -> recoveries.keptUpTo(partition, offsetIn(asked), recovery, last.number()))
+                .thenApply(kept -> {
+                    keptUpTo.put(asked, kept);
+                    return kept < offsetIn(asked);
+                }));
     }
 
-    private void setBack(TopicPartition asked, long committed, long kept) {
-        if (kept < committed) {
-            LOG.warn(
-                    "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
-                    group,
-                    app.name(),
-                    committed,
-                    asked,
-                    kept);
-            starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-        }
-    }
-
-    /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */
-    private CompletableFuture<Void> startIfLongOutdated(TopicPartition asked) {
-        Bookmark lowest = saved.byPartition().get(asked);
-        if (lowest == null
-                || !(positions.isLowestOfSeveral(asked) || (lowest.fromTimeMillis() > 0 && lowest.nextOffset() == 0))) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return unlessUnreadable(startOf(asked).thenAccept(start -> {
-            if (lowest.nextOffset() < start) {
-                LOG.warn(
-                        "The group {} of {} has no exact offset in {}, as it began at a time or had several keys. The records from {} up to {} have"
-                                + " expired, and it goes on there. Check that the app has processed them.",
-                        group,
-                        app.name(),
-                        asked,
-                        lowest.nextOffset(),
-                        start);
-                starts.put(asked, new Bookmark(start, null, NOTE));
-            }
-        }));
+    private CompletableFuture<Boolean> setBack(TopicPartition asked) {
+        long kept = Objects.requireNonNull(keptUpTo.get(asked));
+        LOG.warn(
+                "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
+                group,
+                app.name(),
+                offsetIn(asked),
+                asked,
+                kept);
+        starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
+        return NO;
     }
 
     /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */
-    private CompletableFuture<Void> startIfAdded(TopicPartition asked) {
-        if (saved.byPartition().containsKey(asked)
-                || !Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
-            return CompletableFuture.completedFuture(null);
+    private CompletableFuture<Boolean> isAdded(TopicPartition asked) {
+        if (!Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
+            return NO;
         }
         return unlessUnreadable(partitionOf(asked)
                 .thenCompose(partition -> app.topic(partition.topic()))
-                .thenCompose(topic -> {
+                .thenApply(topic -> {
                     if (!begunTopics.contains(asked.topic())) {
                         firstStarts.put(TableNote.ofFirstStart(group, asked.topic()), topic.partitionCount());
                     }
                     long countOfRun = positions.numberOf(TableNote.ofRun(group, asked.topic()));
                     return positions.isAddedSince(asked.topic(), topic, asked.partition())
-                                    || (countOfRun > 0 && asked.partition() >= countOfRun)
-                            ? startUnlessDown(asked)
-                                    .thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
-                            : CompletableFuture.completedFuture(null);
+                            || (countOfRun > 0 && asked.partition() >= countOfRun);
                 }));
     }
 
@@ -273,28 +320,9 @@ final class DoubtedOffsets {
                                 .completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
     }
 
-    private static CompletableFuture<Void> unlessUnreadable(CompletableFuture<Void> step) {
-        return step.exceptionallyCompose(error -> OffsetMessages.isUnreadable(error)
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(error));
-    }
-
-    private CompletableFuture<List<Void>> heed(PositionWarning warning) {
-        LOG.warn("The group {} of {}: {}", group, app.name(), warning);
-        boolean isRecent = positions.hasRecentLoss(warning.reason(), positions.readAtMillis());
-        return Futures.forEach(warning.partitions(), partition -> {
-            Bookmark doubted = saved.byPartition().get(partition);
-            if (doubted == null && !isRecent) {
-                return CompletableFuture.completedFuture(null);
-            }
-            return unlessUnreadable(startOf(partition).thenAccept(start -> {
-                if (doubted == null) {
-                    starts.put(partition, new Bookmark(start, null, NOTE));
-                } else if (doubted.nextOffset() != start) {
-                    throw refusalOf(partition, doubted);
-                }
-            }));
-        });
+    private static CompletableFuture<Boolean> unlessUnreadable(CompletableFuture<Boolean> step) {
+        return step.exceptionallyCompose(
+                error -> OffsetMessages.isUnreadable(error) ? NO : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<TopicPartition> partitionOf(TopicPartition asked) {
@@ -309,11 +337,11 @@ final class DoubtedOffsets {
     }
 
     /** Kafka's clients pass this error on to the app. None of them retries it, or takes it for the lack of an offset. */
-    private GroupAuthorizationException refusalOf(TopicPartition partition, Bookmark doubted) {
+    private GroupAuthorizationException refusalOf(TopicPartition partition) {
         String reason = ("The group %s of %s is refused its offset %d in %s, which a revoked key may have moved."
                         + " Stop its consumers and commit the right one:"
                         + " `kafka-consumer-groups --reset-offsets --to-current --execute` confirms it as it is.")
-                .formatted(group, app.name(), doubted.nextOffset(), partition);
+                .formatted(group, app.name(), offsetIn(partition), partition);
         LOG.warn(reason);
         return new GroupAuthorizationException(reason);
     }
