@@ -264,7 +264,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + " recovery gave up, and could not enact this one: "
                             + SafeText.memberNames(roster, strayed)
                             + ". The other members' reports and supplies, and the other groups' copies of the governance log, may yet save those."
-                            + " Failing that, each runs `tally recover set-aside`, reports again with --without-cold, and supplies.");
+                            + " Failing that, each runs `tally recover set-aside` on its data folder, reports again from an empty one with --without-cold, and supplies.");
         }
     }
 
