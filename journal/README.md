@@ -153,6 +153,7 @@ Read these first.
 | Page | What it records | State |
 |---|---|---|
 | [one-way-to-resume](one-way-to-resume.md) | Resuming is a write, and a save replaces only the position that its reader resumed from. | Amends [positions-that-last](positions-that-last.md) |
+| [rooms-and-one-table](rooms-and-one-table.md) | The gateway asks for habits, one table says where any reader goes on, and stored facts have names. | Holds |
 | [offsets-that-jump](offsets-that-jump.md) | Kafka's offsets name their recovery, so none is used twice. | Amends [facts-beside-an-offset](facts-beside-an-offset.md) |
 | [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Replaced by [naming-the-reading-connection](naming-the-reading-connection.md) |
 | [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](checks/testing-starts-and-leases.md) |

@@ -87,9 +87,9 @@ public final class GroupPositions {
         this.bookmarks = committed.get(group).unlessFollowedBy(saved.get(READER));
         committed
                 .row(group)
-                .formerKeys()
-                .forEach((partition, keys) -> firstPartitionCounts.merge(
-                        partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
+                .facts()
+                .forEach((partition, facts) ->
+                        firstPartitionCounts.merge(partition.topic(), facts.firstPartitionCount(), Math::max));
         firstPartitionCounts.values().removeIf(count -> count == 0);
     }
 
@@ -150,7 +150,7 @@ public final class GroupPositions {
         GroupTable.Row row = committed.row(group);
         boolean isCommitted =
                 Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
-        CommitFacts stored = isCommitted ? CommitFacts.in(row.formerKeysOf(partition)) : CommitFacts.NONE;
+        CommitFacts stored = isCommitted ? row.factsOf(partition) : CommitFacts.NONE;
         return new CommitFacts(stored.recovery(), firstPartitionCountOf(partition.topic()), stored.isMarked());
     }
 
@@ -288,17 +288,16 @@ public final class GroupPositions {
     private GroupTable.Row rowOf(
             Bookmarks all, Set<TopicPartition> ownNow, long timeMillis, Function<TopicPartition, CommitFacts> facts) {
         var formerKeys = new HashMap<TopicPartition, List<Long>>();
+        var known = new HashMap<TopicPartition, CommitFacts>();
         for (TopicPartition partition : all.byPartition().keySet()) {
+            known.put(partition, facts.apply(partition));
             formerKeys.put(
                     partition,
-                    facts.apply(partition)
-                            .before(
-                                    ownNow.contains(partition) || in(partition) == null
-                                            ? List.of()
-                                            : formerKeysOf(partition)));
+                    ownNow.contains(partition) || in(partition) == null ? List.of() : formerKeysOf(partition));
         }
         formerKeys.values().removeIf(List::isEmpty);
-        return new GroupTable.Row(timeMillis, all, formerKeys);
+        known.values().removeIf(CommitFacts.NONE::equals);
+        return new GroupTable.Row(timeMillis, all, formerKeys, known);
     }
 
     /** If both tables have the position, the app's present key need only have saved it in one. */
@@ -310,7 +309,7 @@ public final class GroupPositions {
         }
         List<Long> keys = null;
         for (GroupTable.Row row : List.of(committed.row(group), saved.row(READER))) {
-            List<Long> its = CommitFacts.keysIn(row.formerKeysOf(partition));
+            List<Long> its = row.formerKeysOf(partition);
             if (bookmark.equals(row.bookmarks().byPartition().get(partition)) && (keys == null || its.isEmpty())) {
                 keys = its;
             }

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,11 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.roster.Names;
 
 /**
  * The positions of some of an app's groups, as one {@link PositionStore} holds them. Immutable.
@@ -44,21 +40,34 @@ public final class GroupTable {
 
     private static final int MAX_FORMER_KEYS = 32;
     private static final int MAX_SAVES_PER_MILLI = 1000;
-    private static final Comparator<TopicPartition> ORDER =
-            Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition);
 
     /**
      * @param formerKeys for each position, the other keys that have written the table since the app's present key last saved it
+     * @param facts for each position that has any
      * @param bytes the size of the bookmarks
      */
-    public record Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys, int bytes) {
+    public record Row(
+            long usedAtMillis,
+            Bookmarks bookmarks,
+            Map<TopicPartition, List<Long>> formerKeys,
+            Map<TopicPartition, CommitFacts> facts,
+            int bytes) {
         public static final Row NONE = new Row(0, Bookmarks.NONE, Map.of());
 
         public Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys) {
+            this(usedAtMillis, bookmarks, formerKeys, Map.of());
+        }
+
+        public Row(
+                long usedAtMillis,
+                Bookmarks bookmarks,
+                Map<TopicPartition, List<Long>> formerKeys,
+                Map<TopicPartition, CommitFacts> facts) {
             this(
                     usedAtMillis,
                     bookmarks,
                     Map.copyOf(formerKeys),
+                    Map.copyOf(facts),
                     bookmarks.plain().encode().length);
         }
 
@@ -66,56 +75,13 @@ public final class GroupTable {
             return formerKeys.getOrDefault(partition, List.of());
         }
 
+        public CommitFacts factsOf(TopicPartition partition) {
+            return facts.getOrDefault(partition, CommitFacts.NONE);
+        }
+
         /** A row without positions still says that those of the group's native reader are cleared, if it has had one. */
         private boolean saysNothing() {
             return bookmarks.byPartition().isEmpty() && bookmarks.nativeSaves() == 0;
-        }
-
-        private boolean agreesWith(Row other, TopicPartition in) {
-            return Objects.equals(
-                            bookmarks.byPartition().get(in),
-                            other.bookmarks.byPartition().get(in))
-                    && Objects.equals(
-                            bookmarks.savedBy().get(in),
-                            other.bookmarks.savedBy().get(in))
-                    && formerKeysOf(in).equals(other.formerKeysOf(in));
-        }
-
-        private void writeChangesSince(Row earlier, ByteWriter out) {
-            var changed = new HashMap<>(bookmarks.byPartition());
-            changed.keySet().removeIf(partition -> agreesWith(earlier, partition));
-            var savedBy = new HashMap<>(bookmarks.savedBy());
-            savedBy.keySet().retainAll(changed.keySet());
-            out.i64(usedAtMillis).bytes(new Bookmarks(changed, bookmarks.nativeSaves(), savedBy).encode());
-            changed.keySet().stream().sorted(ORDER).map(this::formerKeysOf).forEach(keys -> {
-                out.u8(keys.size());
-                keys.forEach(out::i64);
-            });
-            List<TopicPartition> cleared = earlier.bookmarks.byPartition().keySet().stream()
-                    .filter(partition -> !bookmarks.byPartition().containsKey(partition))
-                    .sorted(ORDER)
-                    .toList();
-            out.u32(cleared.size());
-            cleared.forEach(partition -> out.string(partition.topic()).u32(partition.partition()));
-        }
-
-        private Row withChanges(ByteReader in) {
-            long usedAt = in.u64();
-            Bookmarks changed = Bookmarks.decode(in.bytes(MAX_UNPACKED_BYTES));
-            var all = new HashMap<>(bookmarks.byPartition());
-            var savedBy = new HashMap<>(bookmarks.savedBy());
-            var keys = new HashMap<>(formerKeys);
-            all.putAll(changed.byPartition());
-            savedBy.keySet().removeAll(changed.byPartition().keySet());
-            savedBy.putAll(changed.savedBy());
-            changed.byPartition().keySet().stream()
-                    .sorted(ORDER)
-                    .forEach(partition -> keys.put(partition, in.repeat(in.u8(), ByteReader::i64)));
-            in.list(MAX_BYTES, one -> new TopicPartition(one.string(Names.MAX_LENGTH), one.u32()))
-                    .forEach(all::remove);
-            savedBy.keySet().retainAll(all.keySet());
-            keys.entrySet().removeIf(entry -> entry.getValue().isEmpty() || !all.containsKey(entry.getKey()));
-            return new Row(usedAt, new Bookmarks(all, changed.nativeSaves(), savedBy), keys);
         }
     }
 
@@ -127,22 +93,27 @@ public final class GroupTable {
     public record FormerWriters(List<Long> keys, long untilMillis) {
         static final FormerWriters NONE = new FormerWriters(List.of(), 0);
 
-        private FormerWriters followedBy(List<Long> laterKeys, long timeMillis) {
+        FormerWriters followedBy(List<Long> laterKeys, long timeMillis) {
             return new FormerWriters(latestOf(keys, laterKeys), timeMillis);
         }
     }
 
-    private final Map<String, Row> rows;
+    /** What a {@link TableNote} names. */
+    record Note(long storedAtMillis, long number) {}
+
+    final Map<String, Row> rows;
+    final Map<String, Note> notes;
     private final long lostAtMillis;
     private final FormerWriters formerWriters;
 
     public GroupTable(Map<String, Row> rows) {
-        this(rows, 0, FormerWriters.NONE);
+        this(rows, Map.of(), 0, FormerWriters.NONE);
     }
 
     /** @param lostAtMillis when positions were last found to have expired, or 0 */
-    private GroupTable(Map<String, Row> rows, long lostAtMillis, FormerWriters formerWriters) {
+    GroupTable(Map<String, Row> rows, Map<String, Note> notes, long lostAtMillis, FormerWriters formerWriters) {
         this.rows = rows;
+        this.notes = notes;
         this.lostAtMillis = lostAtMillis;
         this.formerWriters = formerWriters;
     }
@@ -171,7 +142,7 @@ public final class GroupTable {
 
     /** A group that has never committed counts only while it runs, or every throwaway name would fall behind for good. */
     private Stream<TableNote> topicsRead(String prefix) {
-        return notesIn(rows, prefix).stream()
+        return notesIn(notes, prefix).stream()
                 .flatMap(name -> TableNote.topicReadIn(name).stream())
                 .filter(note -> !get(note.group()).byPartition().isEmpty()
                         || numberOf(TableNote.ofRun(note.group(), note.topic())) > 0
@@ -183,7 +154,7 @@ public final class GroupTable {
     }
 
     public CommitFacts factsOf(String group, TopicPartition partition) {
-        return CommitFacts.in(row(group).formerKeysOf(partition));
+        return row(group).factsOf(partition);
     }
 
     public Row row(String group) {
@@ -192,7 +163,8 @@ public final class GroupTable {
 
     /** Its number, or 0 if the table does not have it. */
     public long numberOf(TableNote note) {
-        return get(note.rowName()).nativeSaves();
+        Note stored = notes.get(note.rowName());
+        return stored == null ? 0 : stored.number;
     }
 
     /**
@@ -200,11 +172,11 @@ public final class GroupTable {
      *
      * @param displaces whether older notes make way
      */
-    public GroupTable withNotes(Map<TableNote, ? extends Number> notes, long timeMillis, boolean displaces) {
-        var next = new TreeMap<>(rows);
-        notes.forEach((note, number) -> {
+    public GroupTable withNotes(Map<TableNote, ? extends Number> added, long timeMillis, boolean displaces) {
+        var next = new TreeMap<>(notes);
+        added.forEach((note, number) -> {
             if (!covers(note, number.longValue())) {
-                next.put(note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number.longValue()), Map.of()));
+                next.put(note.rowName(), new Note(timeMillis, number.longValue()));
             }
         });
         for (TableNote.Kind kind : TableNote.Kind.values()) {
@@ -214,18 +186,18 @@ public final class GroupTable {
             }
             ofKind.stream().skip(kind.most).forEach(next::remove);
         }
-        return next.equals(rows) || bytesOf(next) > MAX_BYTES
+        return next.equals(notes) || bytesOf(rows, next) > MAX_BYTES
                 ? this
-                : new GroupTable(next, lostAtMillis, formerWriters);
+                : new GroupTable(rows, next, lostAtMillis, formerWriters);
     }
 
     public GroupTable withoutNotesOf(String group, TableNote.Kind... kinds) {
-        return withoutRows(Stream.of(kinds).flatMap(kind -> notesIn(rows, kind.prefixOf(group)).stream()));
+        return withoutNamed(Stream.of(kinds).flatMap(kind -> notesIn(notes, kind.prefixOf(group)).stream()));
     }
 
     public GroupTable withRunsOnlyOf(Set<String> groups) {
         Set<String> kept = groups.stream().map(TableNote.Kind.RUN::prefixOf).collect(Collectors.toSet());
-        return withoutRows(notesIn(rows, TableNote.Kind.RUN.prefix).stream()
+        return withoutNamed(notesIn(notes, TableNote.Kind.RUN.prefix).stream()
                 .filter(name -> kept.stream().noneMatch(name::startsWith)));
     }
 
@@ -235,27 +207,26 @@ public final class GroupTable {
         return stored > 0 && (note.kind() != TableNote.Kind.RUN || stored <= number);
     }
 
-    public GroupTable withoutNotes(Stream<TableNote> notes) {
-        return withoutRows(notes.map(TableNote::rowName));
+    public GroupTable withoutNotes(Stream<TableNote> dropped) {
+        return withoutNamed(dropped.map(TableNote::rowName));
     }
 
-    private GroupTable withoutRows(Stream<String> names) {
-        List<String> found = names.filter(rows::containsKey).toList();
+    private GroupTable withoutNamed(Stream<String> names) {
+        List<String> found = names.filter(notes::containsKey).toList();
         if (found.isEmpty()) {
             return this;
         }
-        var next = new TreeMap<>(rows);
+        var next = new TreeMap<>(notes);
         found.forEach(next::remove);
-        return new GroupTable(next, lostAtMillis, formerWriters);
+        return new GroupTable(rows, next, lostAtMillis, formerWriters);
     }
 
-    /** The names of their rows, newest first. */
-    private static List<String> notesIn(Map<String, Row> rows, String prefix) {
-        return rows.entrySet().stream()
-                .filter(row -> row.getKey().startsWith(prefix)
-                        && row.getValue().bookmarks.byPartition().isEmpty())
+    /** Their names, newest first. */
+    private static List<String> notesIn(Map<String, Note> notes, String prefix) {
+        return notes.entrySet().stream()
+                .filter(note -> note.getKey().startsWith(prefix))
                 .sorted(Map.Entry.comparingByValue(
-                        Comparator.comparingLong(Row::usedAtMillis).reversed()))
+                        Comparator.comparingLong(Note::storedAtMillis).reversed()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -278,7 +249,7 @@ public final class GroupTable {
     }
 
     public GroupTable withLossAt(long timeMillis) {
-        return new GroupTable(rows, timeMillis, formerWriters);
+        return new GroupTable(rows, notes, timeMillis, formerWriters);
     }
 
     /**
@@ -287,45 +258,50 @@ public final class GroupTable {
      */
     public Optional<GroupTable> with(String group, Row row) {
         Row before = row(group);
-        if (row.bookmarks.equals(before.bookmarks) && row.formerKeys.equals(before.formerKeys)) {
+        if (row.bookmarks.equals(before.bookmarks)
+                && row.formerKeys.equals(before.formerKeys)
+                && row.facts.equals(before.facts)) {
             return Optional.of(this);
         }
         var next = new TreeMap<>(rows);
         next.put(group, row);
         next.values().removeIf(Row::saysNothing);
-        if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
-            return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
+        if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next, notes) <= MAX_BYTES) {
+            return Optional.of(new GroupTable(next, notes, lostAtMillis, formerWriters));
         }
+        var fewer = new TreeMap<>(notes);
         for (TableNote.Kind kind : List.of(TableNote.Kind.TOPIC_READ, TableNote.Kind.FIRST_START, TableNote.Kind.RUN)) {
-            notesIn(next, kind.prefix).forEach(next::remove);
-            if (bytesOf(next) <= MAX_BYTES) {
-                return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
+            notesIn(fewer, kind.prefix).forEach(fewer::remove);
+            if (bytesOf(next, fewer) <= MAX_BYTES) {
+                return Optional.of(new GroupTable(next, fewer, lostAtMillis, formerWriters));
             }
         }
         next.values().removeIf(other -> row.usedAtMillis - other.usedAtMillis > LEAST_IDLE_MILLIS);
-        return bytesOf(next) <= MAX_BYTES
-                ? Optional.of(new GroupTable(next, row.usedAtMillis, formerWriters))
+        fewer.values().removeIf(note -> row.usedAtMillis - note.storedAtMillis > LEAST_IDLE_MILLIS);
+        return bytesOf(next, fewer) <= MAX_BYTES
+                ? Optional.of(new GroupTable(next, fewer, row.usedAtMillis, formerWriters))
                 : Optional.empty();
     }
 
-    private static long bytesOf(Map<String, Row> rows) {
-        long bytes = 0;
-        for (Map.Entry<String, Row> row : rows.entrySet()) {
-            bytes += row.getKey().getBytes(StandardCharsets.UTF_8).length
-                    + Short.BYTES
-                    + Long.BYTES
-                    + Integer.BYTES
-                    + row.getValue().bytes;
-        }
-        return bytes;
+    private static long bytesOf(Map<String, Row> rows, Map<String, Note> notes) {
+        return rows.entrySet().stream()
+                        .mapToLong(row -> bytesOf(row.getKey(), row.getValue().bytes))
+                        .sum()
+                + notes.keySet().stream()
+                        .mapToLong(name -> bytesOf(name, TableChanges.NOTE_BYTES))
+                        .sum();
+    }
+
+    private static long bytesOf(String name, int valueBytes) {
+        return name.getBytes(StandardCharsets.UTF_8).length + Short.BYTES + Long.BYTES + Integer.BYTES + valueBytes;
     }
 
     /** Notes that these groups are in use, though their positions stand still. */
     public GroupTable withUseOf(Set<String> groups, long timeMillis) {
         var next = new TreeMap<>(rows);
         groups.forEach(group -> next.computeIfPresent(
-                group, (any, row) -> new Row(timeMillis, row.bookmarks, row.formerKeys, row.bytes)));
-        return new GroupTable(next, lostAtMillis, formerWriters);
+                group, (any, row) -> new Row(timeMillis, row.bookmarks, row.formerKeys, row.facts, row.bytes)));
+        return new GroupTable(next, notes, lostAtMillis, formerWriters);
     }
 
     /**
@@ -350,9 +326,11 @@ public final class GroupTable {
                     row.usedAtMillis,
                     withAtMost(timeMillis * MAX_SAVES_PER_MILLI, row.bookmarks),
                     formerKeys,
+                    row.facts,
                     row.bytes);
         });
-        return new GroupTable(next, Math.min(lostAtMillis, nowMillis), formerWriters.followedBy(keys, nowMillis));
+        return new GroupTable(
+                next, notes, Math.min(lostAtMillis, nowMillis), formerWriters.followedBy(keys, nowMillis));
     }
 
     /** {@link #writtenUnder} leaves its counts of saves as they are if it is written at this certified time, or later. */
@@ -381,40 +359,10 @@ public final class GroupTable {
 
     /** Its size depends on what differs, and not on what the tables hold. */
     public byte[] changesSince(GroupTable earlier) {
-        var changed = new TreeSet<>(rows.keySet());
-        changed.addAll(earlier.rows.keySet());
-        changed.removeIf(group -> Objects.equals(rows.get(group), earlier.rows.get(group)));
-        List<Long> newWriters = formerWriters.equals(earlier.formerWriters) ? List.of() : formerWriters.keys;
-        var out = new ByteWriter().i64(lostAtMillis).u8(newWriters.size());
-        newWriters.forEach(out::i64);
-        if (!newWriters.isEmpty()) {
-            out.i64(formerWriters.untilMillis);
-        }
-        out.u32(changed.size());
-        for (String group : changed) {
-            out.string(group).bool(hasRowOf(group));
-            if (hasRowOf(group)) {
-                row(group).writeChangesSince(earlier.row(group), out);
-            }
-        }
-        return out.toArray();
+        return TableChanges.between(earlier, this);
     }
 
     public GroupTable withChanges(byte[] changes) {
-        return ByteReader.decode(changes, in -> {
-            long lostAt = in.u64();
-            List<Long> keys = in.repeat(in.u8(), ByteReader::i64);
-            FormerWriters writers = keys.isEmpty() ? formerWriters : formerWriters.followedBy(keys, in.u64());
-            var next = new TreeMap<>(rows);
-            for (int count = in.u32(); count > 0; count--) {
-                String group = in.string(MAX_NAME_BYTES);
-                if (in.bool()) {
-                    next.put(group, row(group).withChanges(in));
-                } else {
-                    next.remove(group);
-                }
-            }
-            return new GroupTable(next, lostAt, writers);
-        });
+        return TableChanges.applyTo(this, changes);
     }
 }

@@ -9,9 +9,6 @@ import org.tallystick.ledger.crypto.MerkleTree;
 /**
  * Names a number that the gateway keeps in a {@link GroupTable} for groups that may have no offset yet.
  *
- * <p>It is stored as a row without positions, whose count of saves is the number. Format level 2 carries such a row along, and takes it for
- * no group.
- *
  * @param part what else it is about, or empty
  */
 public record TableNote(Kind kind, String group, String topic, String part) {
@@ -107,6 +104,10 @@ public record TableNote(Kind kind, String group, String topic, String part) {
     /** Which of the app's tables holds it. */
     public int tableIndex() {
         return GroupTable.indexOf(kind == Kind.COPIED_TOPIC ? topic : group);
+    }
+
+    static boolean isName(String name) {
+        return name.startsWith("\0");
     }
 
     String rowName() {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.TopicPartition;
 
 class TableNoteTest {
@@ -36,6 +37,20 @@ class TableNoteTest {
                 .map(stored::numberOf)
                 .containsExactly(1L, 0L, 3L);
         assertThat(stored.groups()).isEmpty();
+    }
+
+    /** A count of saves is cut down to the microseconds of that date, and this offset is larger. */
+    @Test
+    void aRunsStartAfterManyRecoveriesOutlastsAChangeOfKeys() {
+        var start = TableNote.ofRunFrom("billing", new TopicPartition("orders", 0));
+        long offset = KafkaOffsets.of(7, 5);
+        long nowMillis = 1_800_000_000_000L;
+
+        GroupTable table = GroupTable.EMPTY
+                .withNotes(Map.of(start, offset), nowMillis, true)
+                .writtenUnder(List.of(9L), nowMillis, nowMillis);
+
+        assertThat(table.numberOf(start)).isEqualTo(offset);
     }
 
     @Test

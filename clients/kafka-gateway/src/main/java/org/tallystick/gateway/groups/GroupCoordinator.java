@@ -76,7 +76,6 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.StepQueue;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.roster.Names;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
@@ -265,30 +264,28 @@ public final class GroupCoordinator {
     private void inherit() {
         if (!hasInherited) {
             hasInherited = true;
-            for (ConsumerTrace trace : ConsumerTrace.allIn(claim.handover().note(Note.CONSUMERS))) {
-                if (trace.isAGeneration()) {
-                    awaited.getOrDefault(trace.id(), new AwaitedConsumers()).generation = (int) trace.instanceId();
-                } else {
-                    awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
-                            .add(trace, clock.nowMillis() + claim.overlap().toMillis());
-                }
-            }
+            var note = ConsumersNote.decode(claim.handover().note(Note.CONSUMERS));
+            note.consumers()
+                    .forEach(trace -> awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
+                            .add(trace, clock.nowMillis() + claim.overlap().toMillis()));
+            note.generations()
+                    .forEach((group, generation) ->
+                            awaited.getOrDefault(group, new AwaitedConsumers()).generation = generation);
         }
     }
 
     /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
     private CompletableFuture<Void> storeConsumers() {
-        var out = new ByteWriter();
-        Stream.concat(traces(), generations()).limit(MAX_TRACES).forEach(out::put);
-        return claim.handover().setNote(Note.CONSUMERS, out.toArray());
+        return claim.handover()
+                .setNote(Note.CONSUMERS, new ConsumersNote(traces().toList(), generations()).encode(MAX_TRACES));
     }
 
     /** Apps such as Connect order what their members write by the generation, so it must not fall at a takeover. */
-    private Stream<ConsumerTrace> generations() {
+    private Map<Long, Integer> generations() {
         var byGroup = new TreeMap<Long, Integer>();
         awaited.forEach((group, consumers) -> byGroup.put(group, consumers.generation));
         groups.forEach((name, group) -> byGroup.put(ConsumerTrace.hashOf(name), group.generation()));
-        return byGroup.entrySet().stream().map(its -> ConsumerTrace.ofGeneration(its.getKey(), its.getValue()));
+        return byGroup;
     }
 
     private Stream<ConsumerTrace> traces() {

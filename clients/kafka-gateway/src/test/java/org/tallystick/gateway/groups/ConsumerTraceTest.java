@@ -2,6 +2,8 @@ package org.tallystick.gateway.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.ByteWriter;
 
@@ -9,7 +11,7 @@ class ConsumerTraceTest {
     @Test
     void aClaimOfLevelThreeKeepsItsConsumersAndGenerationsButNoWaitingClient() {
         var consumer = new ConsumerTrace(77, 5, 0, 45_000, 300_000);
-        ConsumerTrace generation = ConsumerTrace.ofGeneration(77, 3);
+        var generation = new ConsumerTrace(1, 77, 3, 0, 0);
         var waitingClient = new ConsumerTrace(0, 8, 9, 0, 0);
 
         byte[] note = new ByteWriter()
@@ -18,6 +20,8 @@ class ConsumerTraceTest {
                 .put(waitingClient)
                 .toArray();
 
-        assertThat(ConsumerTrace.allIn(note)).containsExactly(consumer, generation);
+        assertThat(ConsumersNote.decode(note)).isEqualTo(new ConsumersNote(List.of(consumer), Map.of(77L, 3)));
+        assertThat(ConsumersNote.decode(note).encode(3))
+                .isEqualTo(new ByteWriter().put(consumer).put(generation).toArray());
     }
 }
