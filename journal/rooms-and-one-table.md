@@ -6,7 +6,7 @@ It expected the cure to remove about 750 lines. It has added about 700. This pag
 | Step | What changed | How behaviour was checked |
 |---|---|---|
 | Habits | Rules ask `ClientSoftware` for a habit, and a test forbids them to name a client. `RequestRouter` lost two of its jobs. The packages `app`, `batch`, `habits` and `kafkajs` are new, and a test keeps them free of cycles. | Six seeds of the gateway's four simulations had the same traces. |
-| One table | `Resumption` has nine causes in one order, and a remedy for each kind of reader. `StartFinder` and `DoubtedOffsets` only find out whether a cause holds, and carry the remedy out. | The questions to the members now go out in another order, so traces cannot show it. The simulator's 73 stories of positions and offsets pass unchanged. |
+| One table | `ResumeRules` has nine causes in one order, and a remedy for each kind of reader. `StartFinder` and `DoubtedOffsets` only find out whether a cause holds, and carry the remedy out. | The questions to the members now go out in another order, so traces cannot show it. The simulator's 73 stories of positions and offsets pass unchanged. |
 | Named facts | A commit's facts, a table's notes and a group's generation are fields. Only `TableChanges` and `ConsumersNote` know how they lie in the bytes. | Three seeds had the same traces, which cover the bytes that were sent. |
 
 ## Where a reader goes on

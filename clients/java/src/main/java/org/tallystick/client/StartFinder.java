@@ -24,12 +24,12 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.CopyNotes;
-import org.tallystick.client.positions.Resumption;
-import org.tallystick.client.positions.Resumption.Cause;
-import org.tallystick.client.positions.Resumption.Verdict;
+import org.tallystick.client.positions.ResumeRules;
+import org.tallystick.client.positions.ResumeRules.Cause;
+import org.tallystick.client.positions.ResumeRules.Verdict;
 import org.tallystick.ledger.governance.TopicLayout;
 
-/** Finds the facts for a native reader's {@link Resumption}, tells its application what is in doubt, and locates its starts. It writes nothing. */
+/** Finds the facts for a native reader's {@link ResumeRules}, tells its application what is in doubt, and locates its starts. It writes nothing. */
 final class StartFinder {
     private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
     private static final String START_EARLIER = " So nothing was read. Start at the earliest"
@@ -83,14 +83,14 @@ final class StartFinder {
             List<TopicPartition> partitions,
             Start otherwise,
             BiFunction<Cause, TopicPartition, CompletableFuture<Boolean>> otherCauses) {
-        var reader = new Resumption.Native(
+        var reader = new ResumeRules.Native(
                 otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT, onWarning != null);
         var verdicts = new ConcurrentHashMap<TopicPartition, Verdict>();
         return positions.warningsAbout(partitions, client).thenCompose(warnings -> {
             Set<TopicPartition> suspect = GroupPositions.partitionsIn(warnings, Reason.REVOKED_KEY);
             return forAll(
                             partitions,
-                            partition -> Resumption.decide(
+                            partition -> ResumeRules.decide(
                                             reader,
                                             positions.in(partition) != null,
                                             cause -> cause == Cause.REVOKED_KEY || cause == Cause.CLEARED
@@ -141,7 +141,7 @@ final class StartFinder {
             String advice,
             Cause... causes) {
         List<Verdict> refusals = Stream.of(causes)
-                .map(cause -> new Verdict(cause, Resumption.Remedy.REFUSE))
+                .map(cause -> new Verdict(cause, ResumeRules.Remedy.REFUSE))
                 .toList();
         List<TopicPartition> refused = partitions.stream()
                 .filter(partition -> verdicts.containsKey(partition) && refusals.contains(verdicts.get(partition)))

@@ -25,9 +25,9 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.Resumption;
-import org.tallystick.client.positions.Resumption.Cause;
-import org.tallystick.client.positions.Resumption.Verdict;
+import org.tallystick.client.positions.ResumeRules;
+import org.tallystick.client.positions.ResumeRules.Cause;
+import org.tallystick.client.positions.ResumeRules.Verdict;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.app.LastRecoveries;
@@ -38,7 +38,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 
-/** Finds the facts for the {@link Resumption} of a Kafka group, and gives its verdicts as offsets. Make one for each request. */
+/** Finds the facts for the {@link ResumeRules} of a Kafka group, and gives its verdicts as offsets. Make one for each request. */
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
@@ -93,7 +93,7 @@ final class DoubtedOffsets {
 
     /** Where a consumer goes on in these partitions. */
     CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, long origin) {
-        return decide(new Resumption.Kafka(false), partitions, partitions, origin)
+        return decide(new ResumeRules.Kafka(false), partitions, partitions, origin)
                 .thenCompose(_ -> shown(saved.with(starts), partitions));
     }
 
@@ -116,7 +116,7 @@ final class DoubtedOffsets {
                                         .filter(partition -> positions.in(partition) == null)
                                         .toList()))))
                 .thenCompose(_ -> decide(
-                        new Resumption.Kafka(true),
+                        new ResumeRules.Kafka(true),
                         Stream.concat(
                                         others.stream(),
                                         all.byPartition().keySet().stream().filter(saved.byPartition()::containsKey))
@@ -133,7 +133,7 @@ final class DoubtedOffsets {
     }
 
     private CompletableFuture<?> decide(
-            Resumption.Kafka reader,
+            ResumeRules.Kafka reader,
             List<TopicPartition> partitions,
             Collection<TopicPartition> warnedOf,
             long origin) {
@@ -145,7 +145,7 @@ final class DoubtedOffsets {
                     suspect = GroupPositions.partitionsIn(warnings, Reason.REVOKED_KEY);
                     return Futures.forEach(
                             partitions,
-                            asked -> Resumption.decide(
+                            asked -> ResumeRules.decide(
                                             reader, positions.in(asked) != null, cause -> holds(cause, asked, origin))
                                     .thenCompose(verdict -> verdict.map(found -> unlessUnreadable(
                                                     carryOut(found, asked).thenApply(_ -> true)))

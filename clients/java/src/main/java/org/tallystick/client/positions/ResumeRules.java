@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * Decides where any reader goes on in one partition. P2: none skips a message unawares. A native reader can be warned or refused, so it
  * chooses for itself. Kafka's protocol has no room for a warning, so a consumer is given a place that skips nothing.
  */
-public final class Resumption {
+public final class ResumeRules {
     /** Why a reader cannot simply go on from its position, or begin by its own setting. The first that holds counts. */
     public enum Cause {
         /** A revoked key may have moved its position past messages. */
@@ -69,7 +69,7 @@ public final class Resumption {
 
     public record Verdict(Cause cause, Remedy remedy) {}
 
-    private Resumption() {}
+    private ResumeRules() {}
 
     /** The verdicts that are possible for it, in their order. If none of their causes holds, it goes on as usual. */
     public static List<Verdict> rulesFor(Reader reader, boolean hasAPosition) {

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.client.positions.Resumption.Cause;
-import org.tallystick.client.positions.Resumption.Kafka;
-import org.tallystick.client.positions.Resumption.Native;
-import org.tallystick.client.positions.Resumption.Reader;
-import org.tallystick.client.positions.Resumption.Remedy;
-import org.tallystick.client.positions.Resumption.Verdict;
+import org.tallystick.client.positions.ResumeRules.Cause;
+import org.tallystick.client.positions.ResumeRules.Kafka;
+import org.tallystick.client.positions.ResumeRules.Native;
+import org.tallystick.client.positions.ResumeRules.Reader;
+import org.tallystick.client.positions.ResumeRules.Remedy;
+import org.tallystick.client.positions.ResumeRules.Verdict;
 
-class ResumptionTest {
+class ResumeRulesTest {
     @Test
     void aKafkaConsumerHeedsEveryCauseAndIsNeverLeftToItsOwnSetting() {
         assertThat(allRulesFor(new Kafka(false))).extracting(Verdict::cause).containsExactly(Cause.values());
@@ -45,7 +45,7 @@ class ResumptionTest {
     void theFirstCauseThatHoldsEndsTheQuestions() {
         var asked = new ArrayList<Cause>();
 
-        var verdict = Resumption.decide(new Kafka(false), false, cause -> {
+        var verdict = ResumeRules.decide(new Kafka(false), false, cause -> {
             asked.add(cause);
             return CompletableFuture.completedFuture(cause == Cause.RUNNING || cause == Cause.RECOVERY);
         });
@@ -56,7 +56,7 @@ class ResumptionTest {
 
     private static List<Verdict> allRulesFor(Reader reader) {
         return Stream.of(true, false)
-                .flatMap(hasAPosition -> Resumption.rulesFor(reader, hasAPosition).stream())
+                .flatMap(hasAPosition -> ResumeRules.rulesFor(reader, hasAPosition).stream())
                 .toList();
     }
 }
