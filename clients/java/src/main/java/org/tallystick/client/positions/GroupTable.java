@@ -293,7 +293,11 @@ public final class GroupTable {
     }
 
     private static long bytesOf(String name, int valueBytes) {
-        return name.getBytes(StandardCharsets.UTF_8).length + Short.BYTES + Long.BYTES + Integer.BYTES + valueBytes;
+        return (long) name.getBytes(StandardCharsets.UTF_8).length
+                + Short.BYTES
+                + Long.BYTES
+                + Integer.BYTES
+                + valueBytes;
     }
 
     /** Notes that these groups are in use, though their positions stand still. */
