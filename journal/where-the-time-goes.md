@@ -159,3 +159,9 @@ The nodes that were last:
   So the likeliest cause is a subscriber of a busy topic on a client thread that has no rest. Whether the slim frames, or the subscriber's wider window, made that worse is open.
 - **The last nodes were last because of their hosts,** which took 1.7 to 2.1 cores from the four slowest.
 - **What stands in the way.** With these load machines the delivery's p99 probably measures the clients. The next run needs more of them, and the delay of each subscriber in the report. A busy host still changes over a thousand leaders.
+
+## On three machines of 8 cores for each member
+
+**The question.** The runs above had eight small machines for each member, whose threads waited for cores, and load machines that were full. One machine cannot show whether fewer and larger nodes, with two groups each, carry the whole peak
+on their disks, with all 17,200 clients. Nor can it show whether the new rules for slow members and for busy subscribers hold on busy hosts. The target is a p99 of 60 ms, and 1 s with members frozen.
+The nodes get 21 machines of 8 cores, and the clients 16. If that holds, 14 of the 21 are tried.
