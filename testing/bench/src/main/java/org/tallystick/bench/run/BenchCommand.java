@@ -19,7 +19,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "tally bench",
         sortOptions = false,
-        subcommands = {CompareCommand.class, BacklogCommand.class, CrowdCommand.class, TargetsCommand.class},
+        subcommands = {
+            CompareCommand.class,
+            BacklogCommand.class,
+            CrowdCommand.class,
+            GroupsCommand.class,
+            TargetsCommand.class
+        },
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
         commandListHeading = "%nThe parts of a run, for several machines (see docs/guides/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")
