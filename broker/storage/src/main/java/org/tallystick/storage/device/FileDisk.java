@@ -126,8 +126,8 @@ public final class FileDisk implements Disk {
     @Override
     public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
         // Gathering the bytes takes a whole core, and a busy replica would fall behind for the length of each archive
-        // pass.
-        restAfter(System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
+        // pass. Before a file's first write the thread may just have been idle.
+        restAfter(position == 0 ? 0 : System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
         long startNanos = System.nanoTime();
         long block = directBlockBytes;
         NamedChannel direct = isAligned(position, bytes, block) ? directWriterOf(file) : null;

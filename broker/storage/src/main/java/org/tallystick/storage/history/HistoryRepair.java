@@ -156,7 +156,11 @@ public final class HistoryRepair {
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
         var again = new TreeMap<>(touched);
         again.keySet().forEach(touched::remove);
-        again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
+        again.forEach((after, end) -> {
+            if (!isStored || after.height() + 1 < range.first().height() || end > last) {
+                isReadable(partition, after.height() + 1, end);
+            }
+        });
         if (isStored && refillGoesOnUnasked(range)) {
             blocks.damage.merge(new Height(partition, last), last + 1, Math::max);
         } else if (isStored || !again.isEmpty()) {
