@@ -125,7 +125,7 @@ final class PeriodFolder {
         AuditReport report = reports.computeIfAbsent(stretch.index(), _ -> new AuditReport());
         ChainAudit.Extent extent;
         try (var out = new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
-            extent = auditor.export(log, placement, stretch.firstOffset(), stretch.nextOffset(), out, report);
+            extent = auditor.exportJoiningUp(log, placement, stretch.firstOffset(), stretch.nextOffset(), out, report);
         }
         if (extent == null
                 || extent.first().firstOffset() > stretch.firstOffset()

@@ -2,16 +2,14 @@ package org.tallystick.cold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tallystick.cold.MinioServer.SECRET;
+import static org.tallystick.cold.MinioServer.USER;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -30,82 +28,33 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Against a real MinIO server, which it starts on loopback with its update checks off. */
+/** Against a real MinIO server. */
 @Tag("slow")
 class ColdMinioTest extends ColdHistoryContract {
-    private static final String USER = "tallystick-test";
-    private static final String SECRET = "a secret for this test only";
-
-    private static Process server;
-    private static URI endpoint;
+    private static MinioServer server;
     private static int buckets;
-    private static Path drive;
 
     @BeforeAll
     static void startServer(@TempDir Path folder) throws IOException, InterruptedException {
-        Process setup = new ProcessBuilder("../../tools/setup/minio")
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        String program = new String(setup.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-        assertThat(setup.waitFor()).isZero();
-        try (var free = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-            endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
-        }
-        drive = folder.resolve("data");
-        var command = new ProcessBuilder(
-                program, "server", "--quiet", "--address", endpoint.getAuthority(), drive.toString());
-        command.environment().clear();
-        command.environment()
-                .putAll(Map.of(
-                        "HOME",
-                        folder.toString(),
-                        "MINIO_ROOT_USER",
-                        USER,
-                        "MINIO_ROOT_PASSWORD",
-                        SECRET,
-                        "MINIO_UPDATE",
-                        "off",
-                        "MINIO_CALLHOME_ENABLE",
-                        "off",
-                        "MINIO_BROWSER",
-                        "off"));
-        server = command.redirectErrorStream(true)
-                .redirectOutput(folder.resolve("log").toFile())
-                .start();
-        try (var client = new S3Objects(settings("first", SECRET))) {
-            for (int tries = 0; ; tries++) {
-                try {
-                    client.createBucket();
-                    return;
-                } catch (IOException notYet) {
-                    assertThat(server.isAlive() && tries < 100)
-                            .as(Files.readString(folder.resolve("log")))
-                            .isTrue();
-                    Thread.sleep(200);
-                }
-            }
-        }
+        server = new MinioServer(folder);
     }
 
     @AfterAll
-    static void stopServer() throws InterruptedException {
-        server.destroyForcibly().waitFor();
-    }
-
-    private static S3Objects.Settings settings(String bucket, String secret) {
-        return new S3Objects.Settings(endpoint, "us-east-1", bucket, () -> new S3Objects.Keys(USER, secret));
+    static void stopServer() {
+        server.close();
     }
 
     @Override
     ObjectStore emptyStore(Path scratch) throws IOException {
-        var store = new S3Objects(settings("bucket-" + buckets++, SECRET));
+        var store = new S3Objects(server.settings("bucket-" + buckets++, SECRET));
         store.createBucket();
         return store;
     }
 
     @Test
     void aWrongSecretOrBucketIsAnErrorThatNamesTheStoreAndNoKey() {
-        for (var wrong : List.of(settings("first", "another secret"), settings("no-such-bucket", SECRET))) {
+        for (var wrong :
+                List.of(server.settings("first", "another secret"), server.settings("no-such-bucket", SECRET))) {
             try (var store = new S3Objects(wrong)) {
                 assertThatThrownBy(() -> store.get("a/b", 0, 1))
                         .isInstanceOf(IOException.class)
@@ -119,7 +68,7 @@ class ColdMinioTest extends ColdHistoryContract {
     @Test
     void aLockedBucketWorksWithTemporaryCredentials() throws IOException, InterruptedException {
         try (S3Client owner = S3Client.builder()
-                .endpointOverride(endpoint)
+                .endpointOverride(server.endpoint)
                 .region(Region.US_EAST_1)
                 .credentialsProvider(() -> AwsBasicCredentials.create(USER, SECRET))
                 .defaultsMode(DefaultsMode.STANDARD)
@@ -135,7 +84,7 @@ class ColdMinioTest extends ColdHistoryContract {
         }
         S3Objects.Keys temporary = assumeRole();
         var keys = new AtomicReference<>(temporary);
-        try (var store = new S3Objects(new S3Objects.Settings(endpoint, "us-east-1", "locked", keys::get))) {
+        try (var store = new S3Objects(new S3Objects.Settings(server.endpoint, "us-east-1", "locked", keys::get))) {
             store.put("a/gone", new byte[1]);
             store.put("a/kept", new byte[] {1});
             store.put("a/kept", new byte[] {2});
@@ -162,7 +111,7 @@ class ColdMinioTest extends ColdHistoryContract {
                         USER + ":" + SECRET,
                         "--data",
                         "Action=AssumeRole&Version=2011-06-15&DurationSeconds=900",
-                        endpoint + "/")
+                        server.endpoint + "/")
                 .start();
         String answer = new String(curl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(curl.waitFor()).isZero();
@@ -177,9 +126,9 @@ class ColdMinioTest extends ColdHistoryContract {
     void anObjectThatHasRottedOnTheServersDriveIsNotTakenForThrottled() throws IOException {
         byte[] bytes = new byte[1 << 20];
         new Random(1).nextBytes(bytes);
-        try (var store = new S3Objects(settings("first", SECRET))) {
+        try (var store = new S3Objects(server.settings("first", SECRET))) {
             store.put("rotten", bytes);
-            try (Stream<Path> files = Files.walk(drive.resolve("first/rotten"))) {
+            try (Stream<Path> files = Files.walk(server.drive.resolve("first/rotten"))) {
                 Path part = files.filter(file -> file.endsWith("part.1"))
                         .findFirst()
                         .orElseThrow();

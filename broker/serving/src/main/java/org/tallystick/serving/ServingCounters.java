@@ -15,6 +15,7 @@ final class ServingCounters {
     final LongAdder waitMicros = new LongAdder();
     final LongAdder resendsAnswered = new LongAdder();
     final LongAdder deliveredBytes = new LongAdder();
+    final LongAdder backlogBytes = new LongAdder();
     final LongAdder backlogReads = new LongAdder();
     final LongAdder diskReads = new LongAdder();
     final LongAdder damagedReads = new LongAdder();
@@ -31,6 +32,7 @@ final class ServingCounters {
         counters.put("clients.wait-micros", waitMicros.sum());
         counters.put("clients.resends-answered", resendsAnswered.sum());
         counters.put("clients.delivered-bytes", deliveredBytes.sum());
+        counters.put("clients.backlog-bytes", backlogBytes.sum());
         counters.put("clients.backlog-reads", backlogReads.sum());
         counters.put("clients.disk-reads", diskReads.sum());
         counters.put("clients.damaged-reads", damagedReads.sum());

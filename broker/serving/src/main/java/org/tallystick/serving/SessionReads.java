@@ -108,8 +108,14 @@ final class SessionReads {
         boolean isPrompt =
                 shard.recentHeights.isRecentAfter(partition, afterHeight) || partition == Catalog.GOVERNANCE_PARTITION;
         int limitBytes = Math.min(wantedBytes, isPrompt ? MAX_PROMPT_BYTES : MAX_BACKLOG_BYTES);
+        Consumer<ReadResult> counted = result -> {
+            if (!isPrompt && result instanceof ReadResult.Range range) {
+                shard.servingCounters.backlogBytes.add(range.delivery().sizeBytes());
+            }
+            onResult.accept(result);
+        };
         (isPrompt ? prompt : backlog)
-                .add(partition, afterHeight + 1, log -> work.apply(log, limitBytes), onResult, onFailure);
+                .add(partition, afterHeight + 1, log -> work.apply(log, limitBytes), counted, onFailure);
     }
 
     void resume() {

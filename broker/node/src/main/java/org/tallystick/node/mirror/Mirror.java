@@ -9,8 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.cold.BucketReader;
-import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.ledger.log.Limits;
@@ -18,6 +16,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
@@ -39,13 +38,18 @@ public final class Mirror implements Acceptor, AutoCloseable {
     private static final int READERS = 64;
 
     private static final int MAX_CONNECTIONS = 20_000;
+
+    /** Enough for 2,000 subscribers with all theirs open. It could not answer more in time. */
+    static final int MAX_REQUESTS = 2048 * ToNode.MAX_MIRROR_REQUESTS;
     /** An app that has heard of a change of the roster first sends its proof. */
     private static final LinkLimits LIMITS = new LinkLimits(
             Long.BYTES + EpochProof.MAX_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(10));
 
     final RightsFollower rights;
-    final BucketReader bucket;
-    /** Its queue is bounded by the requests that each connection may have open. */
+    final MirrorSource source;
+    /** For the requests that wait for a reader or have one, those of closed connections included. */
+    final Semaphore places = new Semaphore(MAX_REQUESTS);
+
     final TaskScheduler readers = TaskScheduler.forReads("mirror-reads", READERS, "a client");
     /** In KiB, for the answers that are being read or have yet to be written. Requests get it in their order. */
     final Semaphore memory = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 4 / Limits.KIB), true);
@@ -54,37 +58,28 @@ public final class Mirror implements Acceptor, AutoCloseable {
     final LongAdder refusals = new LongAdder();
     final LongAdder storeFailures = new LongAdder();
     final LongAdder connections = new LongAdder();
-    private final ObjectStore store;
     private final Transport transport;
     private final Thread follower =
             Thread.ofPlatform().name("mirror-rights").daemon().unstarted(this::follow);
     private final @Nullable HttpPort http;
 
     /**
-     * Returns once it serves.
+     * Returns once it serves. It closes the source, also if it fails.
      *
      * @param provenRoster the latest that the client behind {@code governance} knows
      * @throws ConfigException if it is set up wrongly
-     * @throws IOException if it cannot reach its store or the members
+     * @throws IOException if it cannot reach the members
      */
-    public Mirror(MirrorConfig config, RightsFollower.Source governance, Supplier<Roster> provenRoster)
+    public Mirror(
+            MirrorConfig config, MirrorSource source, RightsFollower.Source governance, Supplier<Roster> provenRoster)
             throws IOException {
         ClientProfile profile = config.profile();
-        int member = profile.credential().app().member();
         var rosters = new LatestRoster(profile.rosterMemory().extend(profile.roster()));
         rights = new RightsFollower(governance, provenRoster, rosters, System::nanoTime);
-        store = config.store().get();
-        bucket = new BucketReader(
-                store, profile.roster().exchange(), member, Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
+        this.source = source;
         transport = new Transport("mirror", Runtime.getRuntime().availableProcessors());
         http = config.httpListen() == null ? null : new HttpPort(config.httpListen(), routes());
         try {
-            if (!bucket.holdsAnything(profile.roster().groups().size())) {
-                throw new ConfigException("The " + store + " holds no history of "
-                        + profile.roster().memberName(member)
-                        + " in this exchange. A mirror serves the store of the member that issued its profile. Give it the store from"
-                        + " that member's node.json, and start it once a node has uploaded something.");
-            }
             String problem = rights.renew();
             if (problem != null) {
                 throw new IOException("The mirror cannot tell who may read what. " + problem);
@@ -176,7 +171,7 @@ public final class Mirror implements Acceptor, AutoCloseable {
     public void close() {
         follower.interrupt();
         transport.close();
-        store.close();
+        source.close();
         // What the loops held for unwritten answers is gone with them.
         memory.release(Integer.MAX_VALUE / 2);
         readers.close();

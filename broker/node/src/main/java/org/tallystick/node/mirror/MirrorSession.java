@@ -30,6 +30,7 @@ final class MirrorSession implements ConnectionHandler {
     /** Of the mirror's memory, for answers that wait behind a full socket. */
     private int heldKib;
 
+    private boolean isBlocked;
     private long drains;
 
     MirrorSession(Mirror mirror, Connection connection) {
@@ -50,7 +51,11 @@ final class MirrorSession implements ConnectionHandler {
             throw new MalformedException("a mirror answers only Fetch");
         }
         MalformedException.require(++openRequests <= ToNode.MAX_MIRROR_REQUESTS, "too many requests are open");
-        mirror.readers.execute(() -> read(fetch));
+        if (mirror.places.tryAcquire()) {
+            mirror.readers.execute(() -> read(fetch));
+        } else {
+            answer(fetch, List.of(), QueryError.BUSY, 0);
+        }
     }
 
     private void read(ToNode.Fetch fetch) {
@@ -64,7 +69,7 @@ final class MirrorSession implements ConnectionHandler {
             QueryError refusal = refusalBy(rights, fetch.partition());
             if (rights != null && refusal == null && connection.isOpen()) {
                 int group = rights.groupOf(fetch.partition()).orElseThrow();
-                frames = mirror.bucket.answer(fetch, group, rights.head.height());
+                frames = mirror.source.answer(fetch, group, rights.head.height());
             }
             error = refusal;
         } catch (IOException e) {
@@ -72,6 +77,7 @@ final class MirrorSession implements ConnectionHandler {
             Mirror.LOG.warn(
                     LogLimiter.onceAPeriod("mirror-store"), "Subscribers are sent to the members. {}", e.getMessage());
         } finally {
+            mirror.places.release();
             List<byte[]> found = frames;
             QueryError failure = error;
             connection.loop().execute(() -> answer(fetch, found, failure, kib));
@@ -100,11 +106,11 @@ final class MirrorSession implements ConnectionHandler {
             }
             connection.send(new ToClient.Fetched(fetch.id(), fetch.partition(), null));
         }
-        boolean wasDrained = heldKib == 0;
         heldKib += kib;
         if (connection.isWritable() || !connection.isOpen()) {
             release();
-        } else if (wasDrained) {
+        } else if (!isBlocked) {
+            isBlocked = true;
             // An app that does not read asks for no more, and keeps the memory no longer than an honest one would wait.
             connection.setReading(false);
             long drainsBefore = drains;
@@ -123,6 +129,7 @@ final class MirrorSession implements ConnectionHandler {
     private void release() {
         mirror.memory.release(heldKib);
         heldKib = 0;
+        isBlocked = false;
         drains++;
         connection.setReading(true);
     }

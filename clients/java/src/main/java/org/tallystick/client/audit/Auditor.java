@@ -134,7 +134,20 @@ public final class Auditor {
             OutputStream out,
             AuditReport report)
             throws IOException, InterruptedException {
-        return new Exporter(this, log, placement, fromOffset, endOffset, report)
+        return new Exporter(this, log, placement, fromOffset, endOffset, false, report)
+                .writeTo(out, provenHeight(log, report));
+    }
+
+    /** The same, with the checkpoints that lie just before. Exports of adjoining offsets then leave out no batch that has not expired. */
+    public ChainAudit.@Nullable Extent exportJoiningUp(
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            OutputStream out,
+            AuditReport report)
+            throws IOException, InterruptedException {
+        return new Exporter(this, log, placement, fromOffset, endOffset, true, report)
                 .writeTo(out, provenHeight(log, report));
     }
 

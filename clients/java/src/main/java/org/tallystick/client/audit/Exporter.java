@@ -39,6 +39,10 @@ final class Exporter {
     private final PlacementProof placement;
     private final long fromOffset;
     private final long endOffset;
+
+    /** Whether the file also takes the batches without messages that lie just before {@link #fromOffset}. */
+    private final boolean joinsUp;
+
     private final AuditReport report;
 
     private @Nullable ExportWriter writer;
@@ -52,7 +56,9 @@ final class Exporter {
             PlacementProof placement,
             long fromOffset,
             long endOffset,
+            boolean joinsUp,
             AuditReport report) {
+        this.joinsUp = joinsUp;
         this.auditor = auditor;
         this.log = log;
         this.placement = placement;
@@ -87,7 +93,8 @@ final class Exporter {
         long startNanos = auditor.nanoTime();
         ChainAudit.Extent soFar = written.extent();
         // One batch early. That batch, or the proof that it has expired, shows that nothing wanted was skipped.
-        long located = soFar == null ? locate(member, fromOffset) : 0;
+        long sought = joinsUp ? fromOffset - 1 : fromOffset;
+        long located = soFar != null ? 0 : sought < 0 ? 1 : locate(member, sought);
         long start = soFar == null
                 ? Math.max(0, heightBefore(located, endHeight) - 1)
                 : soFar.last().height();
@@ -109,7 +116,10 @@ final class Exporter {
                 requireNothingWritten();
                 isDone = Objects.requireNonNull(copy.trimPoint()).nextOffset() >= endOffset;
             } else {
-                if (writer == null && before == start && range.first().header().firstOffset() > fromOffset) {
+                if (writer == null
+                        && before == start
+                        && start > 0
+                        && range.first().header().firstOffset() > sought) {
                     throw new MemberCopy.Flaw(
                             located == 0
                                     ? "could not find offset " + fromOffset
@@ -194,7 +204,9 @@ final class Exporter {
 
     private void write(CertifiedRange range, OutputStream out) throws IOException, MemberCopy.Flaw {
         List<Batch> wanted = range.batches().stream()
-                .dropWhile(batch -> writer == null && batch.header().nextOffset() <= fromOffset)
+                .dropWhile(batch -> writer == null
+                        && batch.nextOffset() <= fromOffset
+                        && !(joinsUp && batch.firstOffset() == fromOffset))
                 .toList();
         if (wanted.isEmpty()) {
             return;

@@ -81,7 +81,7 @@ class OperationsTest {
                 .hasSize(11 * 9);
         assertThat(before)
                 .filteredOn(name -> !name.startsWith("tallystick_stage_"))
-                .hasSizeLessThan(200);
+                .hasSizeLessThan(220);
     }
 
     private void allThatTheRulesAndTheDashboardNameExists(Prometheus prometheus) throws Exception {

@@ -1,30 +1,35 @@
 package org.tallystick.acceptance.promises;
 
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.log.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.bench.broker.tallystick.BenchMirrors;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -35,16 +40,21 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.cold.MinioServer;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.JsonFile;
+import org.tallystick.config.KeyFile;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
@@ -57,18 +67,19 @@ import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
-/** Real nodes with cold history, and {@code tally mirror} on member 0's store. */
+/** Real nodes, and {@code tally mirror} on member 0's cold history or on a copy. */
 class MirrorTest {
     private static final int MESSAGES = 600;
     private static final int MESSAGE_BYTES = 20_000;
     private static final int PARTITIONS = 3;
+    private static final TopicPartition FIRST = new TopicPartition("trade", 0);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
     private final Address address = FreePorts.next();
     private final Address http = FreePorts.next();
-    private final MirrorAddress name = new MirrorAddress(address, "customs", "mirror");
+    private MirrorAddress name = new MirrorAddress(address, "customs", "mirror");
     private final List<String> failures = new CopyOnWriteArrayList<>();
 
     @Test
@@ -84,11 +95,7 @@ class MirrorTest {
             nodes.startAll();
             try (TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
                 Wait.on(app.createTopic("trade", PARTITIONS));
-                Publisher publisher = app.newPublisher(PublisherOptions.DEFAULT);
-                for (int i = 0; i < MESSAGES; i++) {
-                    byte[] value = ByteBuffer.allocate(MESSAGE_BYTES).putInt(i).array();
-                    Wait.on(publisher.send(OutgoingMessage.of("trade", value).withPartition(i % PARTITIONS)));
-                }
+                publish(app, 0, MESSAGES, MESSAGE_BYTES);
             }
             long payloadBytes = (long) MESSAGES * MESSAGE_BYTES;
             Wait.until(
@@ -145,6 +152,126 @@ class MirrorTest {
         }
     }
 
+    @Test
+    void aMirrorServesABucketInMinio() throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        files.issue(0, "mirror").write(folder.resolve("mirror.profile"), files.rosterFile());
+        try (var minio = new MinioServer(folder.resolve("minio"));
+                var nodes = new LocalExchange(files, NodeInThisJvm::new)) {
+            Path keys = folder.resolve("bucket.json");
+            writeBucketKeys(keys, MinioServer.SECRET);
+            var bucket = Map.of(
+                    "endpoint",
+                    minio.endpoint.toString(),
+                    "region",
+                    MinioServer.REGION,
+                    "bucket",
+                    MinioServer.BUCKET,
+                    "credentials",
+                    keys.toString());
+            var cold = new HashMap<String, Object>(Map.of("uploadSeconds", 1, "segmentKib", 256));
+            cold.putAll(bucket);
+            LocalColdStores.addTo(files, cold);
+            nodes.startAll();
+            try (TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
+                Wait.on(app.createTopic("trade", PARTITIONS));
+                publish(app, 0, MESSAGES, MESSAGE_BYTES);
+            }
+            long payloadBytes = (long) MESSAGES * MESSAGE_BYTES;
+            Address nodeHttp = NodeConfig.read(files.configFile(0)).httpListen();
+            Wait.until("it was uploaded", () -> counterAt(nodeHttp, "cold_uploaded_bytes") > payloadBytes);
+
+            writeBucketKeys(folder.resolve("wrong.json"), "another secret");
+            configure(config -> {
+                bucket.forEach(config.putObject("cold")::put);
+                config.withObjectProperty("cold").put("credentials", "wrong.json");
+            });
+            tally("mirror mirror.json").finish().failedSaying(MinioServer.BUCKET);
+
+            configure(config -> bucket.forEach(config.putObject("cold")::put));
+            try (var _ = tally("mirror mirror.json").awaitOutput("ready")) {
+                assertReadsAll(files.issue(0, "reader").withMirrors(List.of(name)));
+                assertThat(failures).isEmpty();
+                Wait.until("the metrics were served", () -> sentBytes() > 0.9 * payloadBytes);
+                assertThat(counterAt(nodeHttp, "clients_backlog_bytes")).isLessThan(payloadBytes / 10);
+
+                assertReadsAll(files.issue(0, "without"));
+                assertThat(counterAt(nodeHttp, "clients_backlog_bytes")).isPositive();
+            }
+        }
+    }
+
+    private static void writeBucketKeys(Path file, String secret) throws IOException {
+        JsonFile.write(
+                file, JsonFile.newObject().put("accessKey", MinioServer.USER).put("secretKey", secret));
+        KeyFile.makePrivate(file);
+    }
+
+    @Test
+    void aMirrorServesAFollowedCopyOfWhatHasExpired() throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        files.issue(1, "mirror").write(folder.resolve("mirror.profile"), files.rosterFile());
+        name = new MirrorAddress(address, "north-port", "mirror");
+        configure(config -> config.putArray("copies").add("copy"));
+        try (var nodes = new LocalExchange(files, NodeInThisJvm::new);
+                TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
+            nodes.startAll();
+            Wait.on(app.createTopic("trade", PARTITIONS));
+            tally("mirror mirror.json").finish().failedSaying("copy holds no period");
+
+            publish(app, 0, MESSAGES / 2 - PARTITIONS, MESSAGE_BYTES);
+            // A checkpoint is due after each mebibyte.
+            publish(app, MESSAGES / 2 - PARTITIONS, MESSAGES / 2, Limits.MIB);
+            exportUntilNow();
+            try (var _ = tally("mirror mirror.json").awaitOutput("ready")) {
+                // A checkpoint between two periods has no message, and yet a subscriber cannot go on without it.
+                Wait.until(
+                        "a checkpoint followed",
+                        () -> Wait.on(app.span(FIRST)).end().batch().timeMillis()
+                                > Wait.on(app.receiptAt(FIRST, MESSAGES / 2 / PARTITIONS - 1))
+                                        .orElseThrow()
+                                        .timeMillis());
+                publish(app, MESSAGES / 2, MESSAGES, MESSAGE_BYTES);
+                exportUntilNow();
+                tally("verify copy --roster roster.json").finish().succeeded();
+                Decision shorter = Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", new Retention(1000, Retention.UNLIMITED))));
+                for (int member : List.of(1, 2)) {
+                    Wait.on(app.governance().vote(files.authority(member), shorter.motion().digest(), true));
+                }
+                Wait.until(
+                        "all had expired",
+                        () -> IntStream.range(0, PARTITIONS)
+                                .allMatch(index -> Wait.on(app.spanOfOffsets(new TopicPartition("trade", index)))
+                                                .start()
+                                                .nextOffset()
+                                        == MESSAGES / PARTITIONS));
+
+                assertReadsAll(files.issue(0, "reader").withMirrors(List.of(name)));
+                assertThat(failures).isEmpty();
+                assertThat(answerTo(files.issue(1, "rival")))
+                        .isEqualTo(new ToClient.Failed(7, 1, QueryError.FORBIDDEN));
+            }
+        }
+    }
+
+    private void exportUntilNow() {
+        tally("export trade --follow --every 0.2 --out copy --profile client.profile --until "
+                        + Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS))
+                .finish()
+                .succeeded();
+    }
+
+    /** Each is a batch of its own. */
+    private static void publish(TallyClient app, int from, int to, int bytes) {
+        try (Publisher publisher = app.newPublisher(PublisherOptions.DEFAULT)) {
+            for (int first = from; first < to; first += PARTITIONS) {
+                Wait.onAll(IntStream.range(first, first + PARTITIONS)
+                        .mapToObj(i -> publisher.send(OutgoingMessage.of("trade", ByteBuffer.allocate(bytes).putInt(i).array()).withPartition(i % PARTITIONS)))
+                        .toList());
+            }
+        }
+    }
+
     private void voidCredentialsOf(ExchangeFolder files, int member) {
         String as = " --profile mirror.profile --authority ";
         tally("keys authority --out second.key").finish().succeeded();
@@ -165,11 +292,15 @@ class MirrorTest {
     }
 
     private void configure(Path store) {
+        configure(config -> config.putObject("cold").put("folder", store.toString()));
+    }
+
+    private void configure(Consumer<ObjectNode> source) {
         ObjectNode config = JsonFile.newObject()
                 .put("profile", "mirror.profile")
                 .put("listen", address.toString())
                 .put("httpListen", http.toString());
-        config.putObject("cold").put("folder", store.toString());
+        source.accept(config);
         JsonFile.write(folder.resolve("mirror.json"), config);
     }
 
@@ -229,12 +360,11 @@ class MirrorTest {
     }
 
     private long sentBytes() {
-        try (InputStream in = URI.create("http://" + http + "/metrics").toURL().openStream()) {
-            String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
-            return Long.parseLong(text.replaceAll("(?s).*sent_bytes_total (\\d+).*", "$1"));
-        } catch (IOException notYet) {
-            return 0;
-        }
+        return BenchMirrors.counterAt(http, "mirror_sent_bytes").orElse(0);
+    }
+
+    private static long counterAt(Address node, String name) {
+        return BenchMirrors.counterAt(node, name).orElse(0);
     }
 
     private static List<Path> segmentsIn(Path store) {

@@ -133,8 +133,9 @@ public final class GroupsStory {
             Operator.Outcome outcome =
                     operator.attempt("credential revoke " + SpreadLoad.DOOMED_APP + as(SpreadLoad.DOOMED_MEMBER));
             revokedNanos = System.nanoTime();
-            Matcher behind = Pattern.compile("NOT in force in [^:]{1,40}").matcher(outcome.output());
-            return outcome.brief() + (behind.find() ? ", " + behind.group() : "");
+            Matcher behind = Pattern.compile("NOT in force in [^:]*").matcher(outcome.output());
+            return outcome.brief()
+                    + (behind.find() ? ", not in force in " + behind.group().split(",", -1).length : "");
         });
         step("start them", stopped, () -> {
             fleet.listAllBut(List.of());

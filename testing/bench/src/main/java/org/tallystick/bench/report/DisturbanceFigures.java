@@ -39,7 +39,7 @@ final class DisturbanceFigures {
                     growth, largestMb(member, returned, Integer.MAX_VALUE) / largestMb(member, calmFrom, calmTo));
         }
         return new RunReport.Disturbance(
-                returned, live.p99Ms(calmFrom, calmTo), live.worstP99Ms(returned, live.length()), growth);
+                returned, live.usualP99Ms(calmFrom, calmTo), live.worstP99Ms(returned, live.length()), growth);
     }
 
     private static double largestMb(HostResult.MemberSeries member, int from, int to) {

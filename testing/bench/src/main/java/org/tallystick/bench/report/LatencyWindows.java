@@ -3,6 +3,8 @@ package org.tallystick.bench.report;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.tallystick.bench.folder.Latencies;
 
 /** Latencies by second of intended time, from which those of any stretch of a run follow. */
@@ -60,11 +62,18 @@ public final class LatencyWindows {
 
     /** The worst p99 of any five of those seconds in a row, or that of all if there are fewer. */
     public double worstP99Ms(int from, int to) {
-        double worst = Double.NaN;
-        for (int first = from; first == from || first + WINDOW_SECONDS <= Math.min(to, length()); first++) {
-            double p99 = p99Ms(first, Math.min(to, first + WINDOW_SECONDS));
-            worst = Double.isNaN(worst) || p99 > worst ? p99 : worst;
-        }
-        return worst;
+        return windowP99sMs(from, to).max().orElse(Double.NaN);
+    }
+
+    /** Their median. One stall sets the p99 of a longer stretch, and would so excuse any trouble that is held against it. */
+    double usualP99Ms(int from, int to) {
+        double[] sorted = windowP99sMs(from, to).sorted().toArray();
+        return sorted.length == 0 ? Double.NaN : sorted[(sorted.length - 1) / 2];
+    }
+
+    private DoubleStream windowP99sMs(int from, int to) {
+        return IntStream.rangeClosed(from, Math.max(from, Math.min(to, length()) - WINDOW_SECONDS))
+                .mapToDouble(first -> p99Ms(first, Math.min(to, first + WINDOW_SECONDS)))
+                .filter(p99 -> !Double.isNaN(p99));
     }
 }

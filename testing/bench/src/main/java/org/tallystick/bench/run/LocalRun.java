@@ -92,14 +92,15 @@ final class LocalRun {
             if (!mirrors.isEmpty()) {
                 progress.clear();
                 System.out.printf(
-                        "%d mirrors sent %.0f MB, and used %.1f CPU s.%n",
+                        "%d mirrors sent %.0f MB, and used %.1f CPU s. The voters read %.0f MB of backlog.%n",
                         mirrors.size(),
                         mirrors.keySet().stream()
                                         .mapToLong(file ->
                                                 BenchMirrors.sentBytes(file).orElse(0))
                                         .sum()
                                 / 1e6,
-                        cpuSecondsOf(mirrors.values()) - cpuBefore);
+                        cpuSecondsOf(mirrors.values()) - cpuBefore,
+                        BenchMirrors.votersBacklogBytes(ExchangeFolder.open(folder.exchange())) / 1e6);
             }
             if (!plan.readBackFrom().isEmpty()) {
                 readBack();

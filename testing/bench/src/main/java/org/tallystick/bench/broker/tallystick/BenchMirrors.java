@@ -12,14 +12,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.JsonFile;
 import org.tallystick.config.MirrorAddress;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.FreePorts;
+import org.tallystick.node.mirror.ColdSource;
 import org.tallystick.node.mirror.Mirror;
 import org.tallystick.node.mirror.MirrorConfig;
 
@@ -82,7 +87,11 @@ public final class BenchMirrors {
         MirrorConfig config = MirrorConfig.read(file);
         try (TallyClient client = TallyClient.connect(config.profile(), ClientOptions.DEFAULT)) {
             for (int tries = 0; ; tries++) {
-                try (var _ = new Mirror(config, reader -> client.governance().readConfirmed(reader), client::roster)) {
+                try (var _ = new Mirror(
+                        config,
+                        new ColdSource(config),
+                        reader -> client.governance().readConfirmed(reader),
+                        client::roster)) {
                     Thread.currentThread().join();
                 } catch (ConfigException e) {
                     if (tries == SECONDS_UNTIL_AN_UPLOAD) {
@@ -96,10 +105,27 @@ public final class BenchMirrors {
 
     /** Empty until the mirror serves. */
     public static OptionalLong sentBytes(Path file) {
-        URI metrics = URI.create("http://" + MirrorConfig.read(file).httpListen() + "/metrics");
+        return counterAt(MirrorConfig.read(file).httpListen(), "mirror_sent_bytes");
+    }
+
+    /** What the nodes that vote have read for subscribers that were behind. */
+    public static long votersBacklogBytes(ExchangeFolder exchange) {
+        return IntStream.range(0, exchange.nodeCount())
+                .mapToObj(node -> NodeConfig.read(exchange.configFile(exchange.memberOf(node), exchange.groupOf(node))))
+                .mapToLong(node ->
+                        counterAt(node.httpListen(), "clients_backlog_bytes").orElse(0))
+                .sum();
+    }
+
+    /** Empty if nothing answers there. */
+    public static OptionalLong counterAt(@Nullable Address http, String name) {
+        URI metrics = URI.create("http://" + http + "/metrics");
         try (InputStream in = metrics.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
             String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
-            return OptionalLong.of(Long.parseLong(text.replaceAll("(?s).*sent_bytes_total (\\d+).*", "$1")));
+            return OptionalLong.of(text.lines()
+                    .filter(line -> line.startsWith("tallystick_" + name))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum());
         } catch (IOException notYet) {
             return OptionalLong.empty();
         }
