@@ -190,7 +190,9 @@ final class RosterChangeCommands {
                 RosterProgress progress = RosterProgress.ask(client);
                 while (!progress.isComplete() && System.nanoTime() - deadline < 0) {
                     Thread.sleep(250);
-                    progress = RosterProgress.ask(client);
+                    // The governance log names the added groups.
+                    client.listTopics().join();
+                    progress = progress.askAgain(group -> client.statusOf(group, false), client::roster);
                 }
                 progress.print();
                 requireQuorum(

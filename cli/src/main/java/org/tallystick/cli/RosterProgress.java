@@ -1,6 +1,11 @@
 package org.tallystick.cli;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +24,25 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         client.listTopics().join();
         List<MemberStatus> nodes = client.status(false).join();
         return new RosterProgress(client.roster(), nodes);
+    }
+
+    /**
+     * Asks again only in the groups that it awaits. Groups finish apart from each other, and of a thousand nodes one is nearly always away.
+     *
+     * @param latest the roster as it is once the answers have come
+     */
+    RosterProgress askAgain(IntFunction<CompletableFuture<List<MemberStatus>>> statusOf, Supplier<Roster> latest) {
+        var awaited = new HashSet<>(unfinishedGroups());
+        awaitedNodes().forEach(node -> awaited.add(node.group()));
+        List<CompletableFuture<List<MemberStatus>>> answers = IntStream.range(
+                        0, roster.groups().size())
+                .mapToObj(group -> awaited.contains(group)
+                        ? statusOf.apply(group)
+                        : CompletableFuture.completedFuture(nodesOf(group).toList()))
+                .toList();
+        List<MemberStatus> all =
+                answers.stream().flatMap(group -> group.join().stream()).toList();
+        return new RosterProgress(latest.get(), all);
     }
 
     /**
@@ -146,7 +170,12 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
 
     void print() {
         var table = new Table("GROUP", "MEMBER", "KEY SINCE", "KNOWS OF", "AWAITING REKEY", "VOTES");
-        for (MemberStatus node : nodes) {
+        boolean listsAll = nodes.size() <= StatusCommand.MOST_NODES_LISTED;
+        List<MemberStatus> listed = nodes.stream()
+                .filter(node -> listsAll || (roster.epoch() > 0 && !isDone(node)))
+                .limit(StatusCommand.MOST_NODES_LISTED)
+                .toList();
+        for (MemberStatus node : listed) {
             NodeStatus status = node.status();
             String name = roster.memberName(node.member());
             String since = "epoch " + roster.keyEpoch(node.group(), node.member());
@@ -162,7 +191,13 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                         status.abstaining() == 0 ? "yes" : "not yet");
             }
         }
-        table.print();
+        if (!listed.isEmpty()) {
+            table.print();
+        }
+        if (!listsAll && roster.epoch() > 0) {
+            System.out.println(nodes.stream().filter(this::isDone).count() + " of " + nodes.size()
+                    + " nodes are done, and are not listed.");
+        }
         System.out.println("\nThe roster is in epoch " + roster.epoch() + ". " + verdict());
         List<Integer> joined = IntStream.range(0, roster.groups().size())
                 .filter(this::hasACandidateCaughtUpIn)
@@ -190,9 +225,18 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                             : " The node keys that it retired count for nothing from now on.");
         }
         String awaited = Stream.concat(
-                        unfinishedGroups().stream().map(group -> "a quorum of group " + group),
+                        Stream.of(unfinishedGroups())
+                                .filter(groups -> !groups.isEmpty())
+                                .map(groups -> "a quorum of group " + StatusTables.rangesOf(groups)),
                         awaitedNodes().stream()
-                                .map(node -> roster.memberName(node.member()) + " in group " + node.group()))
+                                .collect(Collectors.groupingBy(
+                                        MemberStatus::member,
+                                        TreeMap::new,
+                                        Collectors.mapping(MemberStatus::group, Collectors.toList())))
+                                .entrySet()
+                                .stream()
+                                .map(member -> roster.memberName(member.getKey()) + " in group "
+                                        + StatusTables.rangesOf(member.getValue())))
                 .collect(Collectors.joining(", "));
         return "That change is NOT complete yet." + (unfinishedGroups().isEmpty() ? "" : " Approve no other.")
                 + " It awaits " + awaited

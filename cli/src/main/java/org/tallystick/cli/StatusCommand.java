@@ -30,7 +30,7 @@ final class StatusCommand implements Callable<Integer> {
     private static final long LATE_MILLIS = 1000;
 
     /** More than these fill several screens, and are summed up. */
-    private static final int MOST_NODES_LISTED = 60;
+    static final int MOST_NODES_LISTED = 60;
 
     @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;

@@ -127,7 +127,8 @@ public final class DecisionSpread {
     }
 
     private static String namesOf(List<Integer> groups) {
-        return groups.stream().map(group -> "group " + group).collect(Collectors.joining(", "));
+        return (groups.size() == 1 ? "group " : "the groups ")
+                + groups.stream().map(String::valueOf).collect(Collectors.joining(", "));
     }
 
     private <T> CompletableFuture<T> confirm(T outcome, String whatIsDone, int firstGroup) {

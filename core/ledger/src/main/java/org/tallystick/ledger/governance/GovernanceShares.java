@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -41,6 +42,9 @@ public final class GovernanceShares {
 
     /** A quarter of it holds the longest {@link Enactment}. No limit goes below it, so the members can always vote again. */
     private static final long MIN_AUTHORITY_BYTES = Limits.MIB;
+
+    /** A proposal of new keys lists a node for each group, which costs about 1 KB. A quarter of this holds that too. */
+    private static final long AUTHORITY_BYTES_PER_FURTHER_GROUP = 8 * Limits.KIB;
 
     /** Bytes that have been used, and come back at one share in each {@link #RENEWAL}. */
     private static final class Usage {
@@ -113,7 +117,12 @@ public final class GovernanceShares {
     /** The size of the member's share for its authority, or else for its apps. */
     public long shareBytes(String member, boolean isCourier) {
         long limit = catalog.rules().limit(Limit.GOVERNANCE_BYTES, member);
-        return isCourier ? Math.max(MIN_AUTHORITY_BYTES, limit / 2) : limit;
+        int furtherGroups = catalog.has(LevelRule.SHARES_FIT_THE_GROUPS)
+                ? catalog.roster().groups().size() - 1
+                : 0;
+        return isCourier
+                ? Math.max(MIN_AUTHORITY_BYTES + furtherGroups * AUTHORITY_BYTES_PER_FURTHER_GROUP, limit / 2)
+                : limit;
     }
 
     public long usedBytes(String member, boolean isCourier, long millis) {

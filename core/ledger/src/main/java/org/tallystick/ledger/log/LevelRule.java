@@ -58,6 +58,9 @@ public enum LevelRule {
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
 
+    /** An authority's share of the governance log grows with the number of groups. */
+    SHARES_FIT_THE_GROUPS(FormatLevel.FOURTH),
+
     /** A node that is catching up tells its peers where each gap ends. */
     QUERIES_END_WITH_THE_GAP(FormatLevel.FOURTH),
 

@@ -31,6 +31,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 class GovernanceSharesTest {
     private static final int MEMBERS = 7;
@@ -142,6 +143,24 @@ class GovernanceSharesTest {
     }
 
     @Test
+    void anAuthorityCanProposeNewKeysForAllItsNodesHoweverManyGroupsThereAre() {
+        Roster large = found(Roster.NO_DISK_STATED, 400);
+        List<SeatChange.Node> nodes = IntStream.range(0, 400)
+                .mapToObj(group -> new SeatChange.Node(group, large.group(group).node(BANK)))
+                .toList();
+        var change = new SeatChange(1, BANK, large.members().get(BANK), true, nodes);
+        Slice slice = sliceOf(
+                BANK,
+                Courier.NAME,
+                List.of(proposal(List.of(new ChangeSeat(change))).encode()));
+
+        assertThat(catalog.shares().trial(nowMillis).admit(slice))
+                .as("with one group's share")
+                .isFalse();
+        assertThat(new Catalog(large).shares().trial(nowMillis).admit(slice)).isTrue();
+    }
+
+    @Test
     void theFoundingLimitsOfAllMembersTogetherFitTheStatedDisk() {
         for (int diskGib : List.of(Roster.MIN_DISK_GIB, 100, 32 * 1024, Roster.MAX_DISK_GIB)) {
             AgreedLimits agreedLimits = new Catalog(found(diskGib)).rules();
@@ -232,6 +251,10 @@ class GovernanceSharesTest {
     }
 
     private Roster found(int diskGib) {
+        return found(diskGib, 1);
+    }
+
+    private Roster found(int diskGib, int groups) {
         var address = new Address("localhost", 1);
         return Roster.founding(
                 "test",
@@ -239,9 +262,11 @@ class GovernanceSharesTest {
                 IntStream.range(0, MEMBERS)
                         .mapToObj(i -> new Member("m" + i, authorities.get(i).verifyingKey()))
                         .toList(),
-                List.of(new Group(Stream.generate(
-                                () -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address))
-                        .limit(MEMBERS)
-                        .toList())));
+                Stream.generate(() -> new Group(Stream.generate(() -> new NodeEntry(
+                                        PrivateKeys.generate(random).publicKeys(), address, address))
+                                .limit(MEMBERS)
+                                .toList()))
+                        .limit(groups)
+                        .toList());
     }
 }
