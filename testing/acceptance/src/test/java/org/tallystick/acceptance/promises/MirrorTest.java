@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.promises;
 
-import org.tallystick.ledger.governance.SetRetention;
-import org.tallystick.ledger.governance.Decision;
-import org.tallystick.ledger.log.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -49,6 +46,9 @@ import org.tallystick.config.KeyFile;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.QueryError;
@@ -234,9 +234,14 @@ class MirrorTest {
                 publish(app, MESSAGES / 2, MESSAGES, MESSAGE_BYTES);
                 exportUntilNow();
                 tally("verify copy --roster roster.json").finish().succeeded();
-                Decision shorter = Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", new Retention(1000, Retention.UNLIMITED))));
+                Decision shorter = Wait.on(app.governance()
+                        .propose(
+                                files.authority(0),
+                                "",
+                                new SetRetention("trade", new Retention(1000, Retention.UNLIMITED))));
                 for (int member : List.of(1, 2)) {
-                    Wait.on(app.governance().vote(files.authority(member), shorter.motion().digest(), true));
+                    Wait.on(app.governance()
+                            .vote(files.authority(member), shorter.motion().digest(), true));
                 }
                 Wait.until(
                         "all had expired",
@@ -266,7 +271,10 @@ class MirrorTest {
         try (Publisher publisher = app.newPublisher(PublisherOptions.DEFAULT)) {
             for (int first = from; first < to; first += PARTITIONS) {
                 Wait.onAll(IntStream.range(first, first + PARTITIONS)
-                        .mapToObj(i -> publisher.send(OutgoingMessage.of("trade", ByteBuffer.allocate(bytes).putInt(i).array()).withPartition(i % PARTITIONS)))
+                        .mapToObj(i -> publisher.send(OutgoingMessage.of(
+                                        "trade",
+                                        ByteBuffer.allocate(bytes).putInt(i).array())
+                                .withPartition(i % PARTITIONS)))
                         .toList());
             }
         }
