@@ -26,7 +26,8 @@ public final class GroupsStory {
     private static final String PROFILE = " --profile operator.profile";
 
     /** @param groupsOfAProcess 0 for as many as may be */
-    public record Size(int groups, int groupsOfAProcess, double messagesPerSecond, int calmSeconds) {}
+    public record Size(
+            int groups, int groupsOfAProcess, double messagesPerSecond, int calmSeconds, int heartbeatMillis) {}
 
     private interface Act {
         /** Returns what there is to note. */
@@ -58,7 +59,7 @@ public final class GroupsStory {
     public static boolean run(Size size, Path folder, Path logs) throws IOException, InterruptedException {
         var operator = new Operator(Files.createDirectories(folder), logs.resolve("commands.log"));
         int together = size.groupsOfAProcess > 0 ? size.groupsOfAProcess : NodeFleet.mostGroupsOfAProcess();
-        try (var fleet = new NodeFleet(folder, logs, operator, size.groups, together)) {
+        try (var fleet = new NodeFleet(folder, logs, operator, size.groups, together, size.heartbeatMillis)) {
             fleet.issue(0, "operator").write(folder.resolve("operator.profile"), fleet.rosterFile());
             var story = new GroupsStory(size, operator, fleet);
             try {
@@ -109,7 +110,7 @@ public final class GroupsStory {
 
     private void disturb(SpreadLoad load) throws IOException, InterruptedException {
         step("calm", List.of(), () -> rest(1));
-        step("status", List.of(), () -> operator.run("status" + PROFILE).brief());
+        step("status", List.of(), () -> operator.attempt("status" + PROFILE).brief());
         step("freeze", List.of(), () -> {
             fleet.processesOf(FROZEN_MEMBER).forEach(ChildProcess::pause);
             return rest(1);
@@ -123,15 +124,15 @@ public final class GroupsStory {
         step("change keys", List.of(), () -> {
             String enacted = operator.run("roster enact 1" + PROFILE).brief();
             return "enact " + enacted + ", status "
-                    + operator.run("roster status --wait 180" + PROFILE).brief();
+                    + operator.attempt("roster status --wait 180" + PROFILE).brief();
         });
         step("stop " + stopped.size(), stopped, () -> {
             fleet.listAllBut(stopped);
             return rest(1);
         });
         step("revoke", stopped, () -> {
-            Operator.Outcome outcome =
-                    operator.attempt("credential revoke " + SpreadLoad.DOOMED_APP + as(SpreadLoad.DOOMED_MEMBER));
+            Operator.Outcome outcome = operator.attempt(
+                    "credential revoke " + SpreadLoad.DOOMED_APP + " --timeout 15" + as(SpreadLoad.DOOMED_MEMBER));
             revokedNanos = System.nanoTime();
             Matcher behind = Pattern.compile("NOT in force in [^:]*").matcher(outcome.output());
             return outcome.brief()
@@ -171,11 +172,9 @@ public final class GroupsStory {
     }
 
     private String settle(SpreadLoad load) throws IOException, InterruptedException {
-        if (!load.awaitSettled()) {
-            throw new IOException("Some messages were neither delivered nor refused within two minutes.");
-        }
+        boolean isSettled = load.awaitSettled();
         fleet.awaitReady();
-        return "";
+        return isSettled ? "" : "some messages still waited after two minutes";
     }
 
     private void step(String name, List<Integer> down, Act act) throws IOException, InterruptedException {

@@ -14,6 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +28,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.config.JsonFile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.clients.OpenFiles;
@@ -48,17 +53,19 @@ final class NodeFleet implements AutoCloseable {
     private final Path folder;
     private final Operator operator;
     private final int groups;
+    private final long heartbeatMicros;
     private final List<String> addressOptions = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
     private final Map<Host, ChildProcess> running = new ConcurrentHashMap<>();
     private final Roster roster;
     private double endedCpuSeconds;
 
-    NodeFleet(Path folder, Path logs, Operator operator, int groups, int groupsOfAProcess)
+    NodeFleet(Path folder, Path logs, Operator operator, int groups, int groupsOfAProcess, int heartbeatMillis)
             throws IOException, InterruptedException {
         this.folder = folder;
         this.operator = operator;
         this.groups = groups;
+        heartbeatMicros = 1000L * heartbeatMillis;
         roster = found();
         int processes = Math.ceilDiv(groups, groupsOfAProcess);
         for (int member : Workload.ALL_MEMBERS) {
@@ -96,21 +103,42 @@ final class NodeFleet implements AutoCloseable {
             Files.createDirectories(folder.resolve(nameOf(member)));
             addressOptions.add("--peer-address " + FreePorts.firstOf(groups) + " --client-address "
                     + FreePorts.firstOf(groups) + " --groups 0-" + (groups - 1));
+        }
+        forAllMembers(member -> {
             makeKeys(member, "keys");
             operator.run("keys authority --out @/authority.key".replace("@", nameOf(member)));
             operator.run("roster member @ @/keys.pub --authority @/authority.key --out @.member"
                     .replace("@", nameOf(member)));
-        }
+        });
         operator.run("roster assemble tidewater " + allWith(".member") + " --disk " + groups * DISK_GIB_OF_A_GROUP
                 + "GiB --out draft.json");
         Roster draft = RosterFile.readDraft(folder.resolve("draft.json")).roster();
-        for (int member : Workload.ALL_MEMBERS) {
+        forAllMembers(member -> {
             operator.run(("roster sign draft.json --fingerprint " + draft.exchange()
                             + " --mine @.member --authority @/authority.key --out @.signature")
                     .replace("@", nameOf(member)));
-        }
+        });
         operator.run("roster combine draft.json " + allWith(".signature") + " --out roster.json");
         return RosterFile.readSigned(rosterFile());
+    }
+
+    private interface Errand {
+        void run(int member) throws IOException, InterruptedException;
+    }
+
+    private static void forAllMembers(Errand errand) throws IOException, InterruptedException {
+        try (ExecutorService offices = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Integer> done : Workload.ALL_MEMBERS.stream()
+                    .map(member -> offices.submit(() -> {
+                        errand.run(member);
+                        return member;
+                    }))
+                    .toList()) {
+                done.get();
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("The founding failed. " + e.getMessage(), e);
+        }
     }
 
     private static String allWith(String suffix) {
@@ -136,6 +164,9 @@ final class NodeFleet implements AutoCloseable {
                     .put("data", "data")
                     .put("httpListen", host.http.toString());
             host.groups.stream().filter(group -> !stopped.contains(group)).forEach(config.putArray("groups")::add);
+            config.putObject("tuning")
+                    .put("heartbeatMicros", heartbeatMicros)
+                    .put("silenceMicros", Math.max(Tuning.DEFAULT.silenceMicros(), 4 * heartbeatMicros));
             JsonFile.write(host.config, config);
         }
     }
@@ -146,6 +177,10 @@ final class NodeFleet implements AutoCloseable {
             int heapMib = 256 + HEAP_MIB_OF_A_GROUP * host.groups.size();
             var options = new ArrayList<>(List.of("-Xmx" + heapMib + "m", "-Xms192m", "-Xmn96m"));
             options.addAll(MachineSize.optionsForShareOf(4 * MachineSize.cores() / hosts.size()));
+            if (hosts.size() > MachineSize.cores()) {
+                // Each would take about a minute of a core to compile its code well.
+                options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-UseG1GC", "-XX:+UseSerialGC"));
+            }
             options.addAll(MachineSize.optionsFrom("TALLY_NODE_JAVA_OPTS"));
             running.put(host, ChildProcess.start(Operator.commandLine(options, "node", host.config), host.log));
         }

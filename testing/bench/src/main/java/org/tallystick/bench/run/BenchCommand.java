@@ -57,7 +57,7 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
     // own work costs a machine that they share with them. See journal/reading-a-backlog.md.
     @Option(
             names = "--returning-yield",
-            description = "Returning subscribers and mirrors get only idle cores, as if they ran elsewhere.")
+            description = "Returning subscribers and mirrors give way to all else, as if they ran elsewhere.")
     private boolean returningYield;
 
     @Option(

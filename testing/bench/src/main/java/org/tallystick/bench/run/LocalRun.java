@@ -119,7 +119,8 @@ final class LocalRun {
             progress.show("Starting the mirrors");
             var options = new ArrayList<>(List.of("-Xmx1g"));
             options.addAll(MachineSize.optionsForShareOf(2));
-            workspace.startsYielding = returningYield;
+            // Ahead of the returning subscribers, who would otherwise starve them and then leave them as too slow.
+            workspace.lowering = returningYield ? List.of("nice", "-n", "10") : List.of();
             for (Path file : BenchMirrors.prepare(ExchangeFolder.open(folder.exchange()), mirrorsPerMember)) {
                 started.add(workspace.start(
                         "mirror-" + mirrors.size(),
@@ -170,11 +171,13 @@ final class LocalRun {
         for (Cohort cohort : plan.cohorts()) {
             for (int left = cohort.processes(); left > 0; left--) {
                 int i = loads.size();
-                workspace.startsYielding = returningYield && cohort.kind() == Cohort.Kind.RETURNING;
+                workspace.lowering = returningYield && cohort.kind() == Cohort.Kind.RETURNING
+                        ? List.of("chrt", "--idle", "0")
+                        : List.of();
                 loads.add(startClients("load-" + i, processes, cores, "load", "--process", "" + i));
             }
         }
-        workspace.startsYielding = false;
+        workspace.lowering = List.of();
         var layout = new RunLayout(workload);
         int clients = layout.publishers().size() + layout.subscribers().size();
         await("the clients to connect", () -> {

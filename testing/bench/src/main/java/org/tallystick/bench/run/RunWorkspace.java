@@ -56,8 +56,8 @@ final class RunWorkspace implements AutoCloseable {
     private final Thread onSignal = new Thread(this::cleanUp);
     private boolean closed;
 
-    /** Whether the children that it starts from now on get only idle cores. */
-    boolean startsYielding;
+    /** A command that lowers the priority of the children that it starts from now on, or nothing. */
+    List<String> lowering = List.of();
 
     RunWorkspace(Path out, boolean keep, List<String> commandPrefix) throws IOException {
         this.commandPrefix = commandPrefix;
@@ -102,7 +102,7 @@ final class RunWorkspace implements AutoCloseable {
         var classpath = new StringBuilder(System.getProperty("java.class.path"));
         moreJars.forEach(jar -> classpath.append(File.pathSeparator).append(jar));
         var command = new ArrayList<>(commandPrefix);
-        command.addAll(startsYielding ? List.of("chrt", "--idle", "0") : List.of());
+        command.addAll(lowering);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JAVA_OPTIONS);
         command.addAll(javaOptions);
