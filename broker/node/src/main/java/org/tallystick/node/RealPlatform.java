@@ -110,7 +110,7 @@ final class RealPlatform implements Platform {
                 meters, onFailure, System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
         peers = interceptors.toPeers(outbound);
-        parents = new ParentLinks(self, peerLoops, meters);
+        parents = new ParentLinks(seat.groupId(), self, peerLoops, meters);
 
         for (Job job : Job.values()) {
             Worker ofNode = shared.workerFor(job);

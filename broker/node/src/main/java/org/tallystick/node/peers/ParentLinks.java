@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.serving.NodeDurations;
@@ -51,6 +54,10 @@ public final class ParentLinks {
     /** After so many stamps that have not come back it starts afresh, so that a liar cannot save up answers. */
     private static final int MAX_STAMPS_OUT = 1000;
 
+    /** A node is to get a call so often from all of one member's further descendants together, however many take turns. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+
+    private final int ownGroup;
     private final LocalIdentity self;
 
     private final Transport transport;
@@ -61,7 +68,8 @@ public final class ParentLinks {
     /** It belongs to the loop. */
     private final Map<RemoteIdentity.Node, Source> sources = new HashMap<>();
 
-    public ParentLinks(LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
+    public ParentLinks(int ownGroup, LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
+        this.ownGroup = ownGroup;
 
         this.self = self;
 
@@ -82,6 +90,16 @@ public final class ParentLinks {
         });
     }
 
+    /** How long to leave an ancestor alone that has made this node give way, or had no time for it. */
+    private long pauseNanos(int ancestor) {
+        long further = IntStream.range(ancestor + 1, self.roster().groups().size())
+                .filter(group -> GroupTree.ancestorsOf(group).indexOf(ancestor) > 0)
+                .count();
+        return GroupTree.isChild(ownGroup, ancestor) || further <= ChildLinks.MAX_FURTHER_DESCENDANTS
+                ? 0
+                : (long) (further * TURN_NANOS * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+    }
+
     /** Its state belongs to the loop. */
     private final class Source implements ConnectionHandler {
         private final RemoteIdentity.Node node;
@@ -90,6 +108,7 @@ public final class ParentLinks {
         private long redialAtNanos = System.nanoTime();
         private long askedAtNanos;
         private int stampsOut;
+        private boolean hasOpened;
 
         Source(RemoteIdentity.Node node) {
             this.node = node;
@@ -114,8 +133,14 @@ public final class ParentLinks {
                 redialAtNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
                 Address address =
                         self.roster().group(node.group()).node(node.member()).peerAddress();
+                hasOpened = false;
                 connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
             }
+        }
+
+        @Override
+        public void onOpen(Connection opened) {
+            hasOpened = true;
         }
 
         @Override
@@ -152,6 +177,11 @@ public final class ParentLinks {
         public void onClose(Connection closed, TransportException cause) {
             connection = null;
             stampsOut = 0;
+            // A call that nobody has taken has cost no handshake.
+            if (cause.reason() != Reason.CLOSED && (hasOpened || cause.reason() != Reason.UNREACHABLE)) {
+                long nowNanos = System.nanoTime();
+                redialAtNanos = nowNanos + Math.max(redialAtNanos - nowNanos, pauseNanos(node.group()));
+            }
             if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
                 LOG.warn(
                         LogLimiter.onceAPeriod(name()),
