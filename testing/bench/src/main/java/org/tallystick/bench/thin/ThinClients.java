@@ -1,6 +1,5 @@
 package org.tallystick.bench.thin;
 
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +50,6 @@ final class ThinClients implements AutoCloseable {
     private final ThinOptions options;
     private final ExchangeFolder folder;
     private final Roster roster;
-    private final PrivateKeys keys = PrivateKeys.generate(new SecureRandom());
     private final Transport transport;
     private final List<App> apps = new ArrayList<>();
 
@@ -64,7 +62,7 @@ final class ThinClients implements AutoCloseable {
         roster = folder.roster();
         transport = new Transport("load", options.threads);
         sources = transport.loops().stream()
-                .map(loop -> new ThinSource(loop, options, roster.exchange(), keys.signing(), () -> messagesPerSecond))
+                .map(loop -> new ThinSource(loop, options, roster.exchange(), () -> messagesPerSecond))
                 .toList();
     }
 
@@ -161,8 +159,8 @@ final class ThinClients implements AutoCloseable {
     }
 
     private App addApp(ThinSource source, int home) {
-        var id = new AppId(home, "app" + apps.size(), keys.publicKeys());
-        var profile = new ClientProfile(roster, keys, Credential.issue(roster, folder.authority(home), id), home);
+        var id = new AppId(home, "app" + apps.size(), source.keys.publicKeys());
+        var profile = new ClientProfile(roster, source.keys, Credential.issue(roster, folder.authority(home), id), home);
         apps.add(new App(source, profile, new HashMap<>()));
         return apps.getLast();
     }
@@ -171,7 +169,7 @@ final class ThinClients implements AutoCloseable {
         LocalIdentity self = LocalIdentity.of(app.profile);
         app.linksByGroup.forEach((group, link) -> {
             if (link.reads.isEmpty()) {
-                link.tagKeys.addAll(tagKeysOf(app.profile.credential().app(), group));
+                link.tagKeys.addAll(tagKeysOf(app.source.keys, app.profile.credential().app(), group));
             }
             transport.connect(
                     app.source.loop,
@@ -182,7 +180,7 @@ final class ThinClients implements AutoCloseable {
         });
     }
 
-    private List<TagKey> tagKeysOf(AppId app, int group) {
+    private List<TagKey> tagKeysOf(PrivateKeys keys, AppId app, int group) {
         return roster.group(group).nodes().stream()
                 .map(node -> keys.agreement()
                         .agree(node.keys().agreement(), roster.exchange(), app)

@@ -1,6 +1,8 @@
 package org.tallystick.bench.thin;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,7 +17,7 @@ import org.tallystick.transport.Loop;
 
 /** Makes the messages of one thread's publishers, at random times. It does not wait for answers. */
 final class ThinSource {
-    /** All apps have one key, so a signature can cover several apps' slices. More would lengthen their paths. */
+    /** A thread's apps have one key, so a signature can cover several apps' slices. More would lengthen their paths. */
     private static final int SLICES_PER_SIGNATURE = 8;
 
     private static final int MOST_SLICES_IN_A_TURN = 512;
@@ -24,9 +26,12 @@ final class ThinSource {
     final Loop loop;
     final ThinCounts counts = new ThinCounts();
 
+    /** Not one for all threads, since a node limits the connections under one key. */
+    final PrivateKeys keys = PrivateKeys.generate(new SecureRandom());
+
+
     private final ThinOptions options;
     private final Digest exchange;
-    private final SigningKey key;
     private final DoubleSupplier messagesPerSecond;
     private final SplittableRandom random;
     private final byte[] noise = new byte[1 << 16];
@@ -36,11 +41,10 @@ final class ThinSource {
     private long dueNanos;
 
     /** @param messagesPerSecond of all threads together */
-    ThinSource(Loop loop, ThinOptions options, Digest exchange, SigningKey key, DoubleSupplier messagesPerSecond) {
+    ThinSource(Loop loop, ThinOptions options, Digest exchange, DoubleSupplier messagesPerSecond) {
         this.loop = loop;
         this.options = options;
         this.exchange = exchange;
-        this.key = key;
         this.messagesPerSecond = messagesPerSecond;
         random = new SplittableRandom(loop.index());
         random.nextBytes(noise);
@@ -110,7 +114,7 @@ final class ThinSource {
         List<Authorship> shares = Authorship.sign(
                 exchange,
                 lanes.getFirst().credential(),
-                key,
+                keys.signing(),
                 cuts.stream().map(ThinPublisher.Cut::header).toList());
         for (int i = 0; i < cuts.size(); i++) {
             lanes.get(i).submit(cuts.get(i), shares.get(i));
