@@ -37,6 +37,7 @@ import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Urgency;
 import org.tallystick.node.work.Worker;
 import org.tallystick.node.work.WorkerShare;
 import org.tallystick.serving.ShardThread;
@@ -99,7 +100,14 @@ final class RealPlatform implements Platform {
                 .with(KeepPolicy.onDisk(config.diskMibPerSecond()))
                 .asOneOf(shared.groups);
         store = parts.add(
-                DataFolder.open(config.dataFolder(), seat, options, interceptors::disk, LOG::info), Store::close);
+                DataFolder.open(
+                        config.dataFolder(),
+                        seat,
+                        options,
+                        interceptors::disk,
+                        Urgency.BULK::takeOnThisThread,
+                        LOG::info),
+                Store::close);
         config.keepRosterInDataFolder();
 
         self = LocalIdentity.ofNode(
@@ -120,7 +128,9 @@ final class RealPlatform implements Platform {
                     ofNode != null
                             ? parts.add(new WorkerShare(ofNode), WorkerShare::close)
                             : parts.add(
-                                    new TaskScheduler(job == Job.FLUSHES ? "disk" : "watch", 1, onFailure),
+                                    job == Job.FLUSHES
+                                            ? TaskScheduler.forVotes("disk", onFailure)
+                                            : new TaskScheduler("watch", 1, onFailure),
                                     TaskScheduler::close));
         }
         cold = config.cold() == null ? null : openCold(config.cold().open(), shared);

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,15 +36,26 @@ public final class DataFolder {
     /** @param wrapDisk lets a test come between the store and its journal files */
     public static Store open(
             Path folder, Seat seat, StoreOptions options, UnaryOperator<Disk> wrapDisk, Consumer<String> notes) {
+        return open(folder, seat, options, wrapDisk, () -> {}, notes);
+    }
+
+    /** @param onNewThread is the first thing that each of the store's background threads runs */
+    public static Store open(
+            Path folder,
+            Seat seat,
+            StoreOptions options,
+            UnaryOperator<Disk> wrapDisk,
+            Runnable onNewThread,
+            Consumer<String> notes) {
         try {
-            return openOn(wrapDisk.apply(FileDisk.open(folder)), folder, seat, options, notes);
+            return openOn(wrapDisk.apply(FileDisk.open(folder)), folder, seat, options, onNewThread, notes);
         } catch (IOException e) {
             throw StorageException.cannotUse(folder.toString(), e);
         }
     }
 
     /** @param folder where its index lies */
-    static Store openOn(Disk disk, Path folder, Seat seat, StoreOptions options, Consumer<String> notes) {
+    static Store openOn(Disk disk, Path folder, Seat seat, StoreOptions options, Runnable onNewThread, Consumer<String> notes) {
         var opened = new ArrayDeque<AutoCloseable>();
         opened.push(disk);
         try {
@@ -54,7 +66,7 @@ public final class DataFolder {
             ImmutableFile.deleteDrafts(disk);
             KeyValueStore index = RocksStore.open(folder.resolve(INDEX), notes);
             opened.push(index);
-            return Store.open(disk, index, seat, options, backgroundThreads(), random, notes);
+            return Store.open(disk, index, seat, options, backgroundThreads(onNewThread), random, notes);
         } catch (IOException e) {
             throw closeAll(opened, StorageException.cannotUse(folder.toString(), e));
         } catch (RuntimeException e) {
@@ -66,14 +78,18 @@ public final class DataFolder {
      * One thread for each {@link BackgroundTask}, so that none waits for another. They end when idle, so nothing need
      * stop them.
      */
-    private static Executor backgroundThreads() {
+    private static Executor backgroundThreads(Runnable onNewThread) {
+        ThreadFactory named = Thread.ofPlatform().daemon().name("store-", 0).factory();
         var threads = new ThreadPoolExecutor(
                 BackgroundWork.MAX_TASKS,
                 BackgroundWork.MAX_TASKS,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("store-", 0).factory());
+                work -> named.newThread(() -> {
+                    onNewThread.run();
+                    work.run();
+                }));
         threads.allowCoreThreadTimeOut(true);
         return threads;
     }

@@ -40,7 +40,7 @@ public final class FolderCopy implements Closeable {
 
     /** Close the store before the next is opened. */
     public Store open(Seat seat, Consumer<String> notes) {
-        return DataFolder.openOn(disk, scratch, seat, StoreOptions.DEFAULT, notes);
+        return DataFolder.openOn(disk, scratch, seat, StoreOptions.DEFAULT, () -> {}, notes);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.tallystick.node.peers;
 
 import java.util.List;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.node.work.Urgency;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -25,12 +26,18 @@ public final class PeerLoops implements AutoCloseable {
     public PeerLoops(int self, int dataThreads, int laneThreads) {
         this.self = self;
         place = 0;
-        votes = Transport.prompt("votes", laneThreads);
-        dataOut = Transport.prompt("data-out", laneThreads);
+        votes = urgent("votes", laneThreads, Urgency.VOTES);
+        dataOut = urgent("data-out", laneThreads, Urgency.VOTES);
         views = Transport.prompt("views", laneThreads);
         historyOut = Transport.prompt("history-out", laneThreads);
-        dataIn = Transport.prompt("data-in", dataThreads);
+        dataIn = urgent("data-in", dataThreads, Urgency.PROPOSALS);
         historyIn = Transport.prompt("history-in", dataThreads);
+    }
+
+    private static Transport urgent(String name, int threads, Urgency urgency) {
+        Transport transport = Transport.prompt(name, threads);
+        transport.loops().forEach(loop -> loop.execute(urgency::takeOnThisThread));
+        return transport;
     }
 
     public PeerLoops(int self, int dataThreads) {

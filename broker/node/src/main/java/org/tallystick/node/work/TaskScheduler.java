@@ -36,6 +36,11 @@ public final class TaskScheduler implements Worker, AutoCloseable {
         threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
+    /** One thread, which votes wait for. */
+    public static TaskScheduler forVotes(String name, Thread.UncaughtExceptionHandler onFailure) {
+        return new TaskScheduler(name, 1, onFailure, Urgency.VOTES::takeOnThisThread);
+    }
+
     /** For tasks that read the log. A read changes nothing, so one that fails is logged, and is no reason to stop the node. */
     public static TaskScheduler forReads(String name, int size, String reader) {
         return new TaskScheduler(name, size, warningOf(name, reader));
@@ -43,7 +48,7 @@ public final class TaskScheduler implements Worker, AutoCloseable {
 
     /** The same, on threads that get a core only after all others. See journal/reading-a-backlog.md. */
     public static TaskScheduler forPatientReads(String name, int size, String reader) {
-        return new TaskScheduler(name, size, warningOf(name, reader), LowPriority::forThisThread);
+        return new TaskScheduler(name, size, warningOf(name, reader), Urgency.SPARE::takeOnThisThread);
     }
 
     private static Thread.UncaughtExceptionHandler warningOf(String name, String reader) {

@@ -160,7 +160,8 @@ final class ThinClients implements AutoCloseable {
 
     private App addApp(ThinSource source, int home) {
         var id = new AppId(home, "app" + apps.size(), source.keys.publicKeys());
-        var profile = new ClientProfile(roster, source.keys, Credential.issue(roster, folder.authority(home), id), home);
+        var profile =
+                new ClientProfile(roster, source.keys, Credential.issue(roster, folder.authority(home), id), home);
         apps.add(new App(source, profile, new HashMap<>()));
         return apps.getLast();
     }
@@ -169,7 +170,8 @@ final class ThinClients implements AutoCloseable {
         LocalIdentity self = LocalIdentity.of(app.profile);
         app.linksByGroup.forEach((group, link) -> {
             if (link.reads.isEmpty()) {
-                link.tagKeys.addAll(tagKeysOf(app.source.keys, app.profile.credential().app(), group));
+                link.tagKeys.addAll(
+                        tagKeysOf(app.source.keys, app.profile.credential().app(), group));
             }
             transport.connect(
                     app.source.loop,

@@ -2,7 +2,6 @@ package org.tallystick.bench.thin;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import org.tallystick.ledger.crypto.PrivateKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +10,7 @@ import java.util.stream.IntStream;
 import org.tallystick.bench.schedule.Weights;
 import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.transport.Loop;
 
@@ -28,7 +27,6 @@ final class ThinSource {
 
     /** Not one for all threads, since a node limits the connections under one key. */
     final PrivateKeys keys = PrivateKeys.generate(new SecureRandom());
-
 
     private final ThinOptions options;
     private final Digest exchange;
