@@ -64,7 +64,9 @@ final class Acknowledgements {
         if (waiting != null) {
             var logged =
                     ToClient.Logged.of(announcement.range(), (int) (batch.height() - announcement.firstHeight), slice);
-            waiting.forEach(session -> session.acknowledge(logged));
+            for (int i = 0; i < waiting.size(); i++) {
+ waiting.get(i).acknowledge(logged);
+}
             recent.add(logged.proof());
             servingCounters.slicesAcknowledged.increment();
         }

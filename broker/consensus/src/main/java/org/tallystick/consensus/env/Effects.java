@@ -75,7 +75,14 @@ public interface Effects {
      */
     default void certified(Batch batch, IntFunction<QuorumProof> certificates, int leaf) {
         List<Batch> batches = List.of(batch);
-        certified(batches, () -> new CertifiedRange(batches, certificates.apply(leaf)));
+        // No lambda: under the node's options, making one is a call into the JVM. See journal/who-goes-first.md.
+        record Cut(List<Batch> batches, IntFunction<QuorumProof> certificates, int leaf) implements Supplier<CertifiedRange> {
+            @Override
+            public CertifiedRange get() {
+                return new CertifiedRange(batches, certificates.apply(leaf));
+            }
+        }
+        certified(batches, new Cut(batches, certificates, leaf));
     }
 
     /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */

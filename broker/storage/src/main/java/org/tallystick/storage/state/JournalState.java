@@ -251,7 +251,9 @@ final class JournalState {
     private void certify(PartitionState partition, BatchNote batch) {
         if (batch.sliceCount() > 0) {
             partition.log.appendRecords(batch);
-            batch.unnumberedApps().forEach(apps::assign);
+            if (!batch.unnumberedApps().isEmpty()) {
+ batch.unnumberedApps().forEach(apps::assign);
+}
         } else {
             Snapshot startBefore = partition.log.summary().start();
             partition.log.appendCheckpoint(batch.batch());
