@@ -9,6 +9,7 @@ import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.monitor.NodePorts;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Urgency;
 import org.tallystick.node.work.Worker;
 import org.tallystick.transport.FileLimit;
 import org.tallystick.transport.Transport;
@@ -48,7 +49,7 @@ final class SharedParts implements AutoCloseable {
         // groups.
         int lanes = Math.min(groups, Math.max(2, threads.peers()));
         peerLoops = parts.add(new PeerLoops(first.seat().member(), threads.peers(), lanes), PeerLoops::close);
-        clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
+        clientLoops = parts.add(Urgency.CLIENTS.giveTo(new Transport("clients", threads.clients())), Transport::close);
         handshakes = parts.add(Transport.prompt("handshakes", threads.clients()), Transport::close);
         newApps = own(new TaskScheduler("new-apps", 1, onFailure));
         coldReads = own(TaskScheduler.forReads("cold-reads", COLD_READ_THREADS, "old history"));

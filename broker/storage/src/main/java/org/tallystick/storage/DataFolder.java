@@ -55,7 +55,8 @@ public final class DataFolder {
     }
 
     /** @param folder where its index lies */
-    static Store openOn(Disk disk, Path folder, Seat seat, StoreOptions options, Runnable onNewThread, Consumer<String> notes) {
+    static Store openOn(
+            Disk disk, Path folder, Seat seat, StoreOptions options, Runnable onNewThread, Consumer<String> notes) {
         var opened = new ArrayDeque<AutoCloseable>();
         opened.push(disk);
         try {

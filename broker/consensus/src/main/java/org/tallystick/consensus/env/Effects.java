@@ -76,7 +76,8 @@ public interface Effects {
     default void certified(Batch batch, IntFunction<QuorumProof> certificates, int leaf) {
         List<Batch> batches = List.of(batch);
         // No lambda: under the node's options, making one is a call into the JVM. See journal/who-goes-first.md.
-        record Cut(List<Batch> batches, IntFunction<QuorumProof> certificates, int leaf) implements Supplier<CertifiedRange> {
+        record Cut(List<Batch> batches, IntFunction<QuorumProof> certificates, int leaf)
+                implements Supplier<CertifiedRange> {
             @Override
             public CertifiedRange get() {
                 return new CertifiedRange(batches, certificates.apply(leaf));

@@ -26,18 +26,12 @@ public final class PeerLoops implements AutoCloseable {
     public PeerLoops(int self, int dataThreads, int laneThreads) {
         this.self = self;
         place = 0;
-        votes = urgent("votes", laneThreads, Urgency.VOTES);
-        dataOut = urgent("data-out", laneThreads, Urgency.VOTES);
+        votes = Urgency.VOTES.giveTo(Transport.prompt("votes", laneThreads));
+        dataOut = Urgency.VOTES.giveTo(Transport.prompt("data-out", laneThreads));
         views = Transport.prompt("views", laneThreads);
         historyOut = Transport.prompt("history-out", laneThreads);
-        dataIn = urgent("data-in", dataThreads, Urgency.PROPOSALS);
+        dataIn = Urgency.PROPOSALS.giveTo(Transport.prompt("data-in", dataThreads));
         historyIn = Transport.prompt("history-in", dataThreads);
-    }
-
-    private static Transport urgent(String name, int threads, Urgency urgency) {
-        Transport transport = Transport.prompt(name, threads);
-        transport.loops().forEach(loop -> loop.execute(urgency::takeOnThisThread));
-        return transport;
     }
 
     public PeerLoops(int self, int dataThreads) {

@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
+import org.tallystick.transport.Transport;
 
 /**
  * Which of a node's threads goes first when all cores are taken. A wave wakes many at once, so that happens long before the machine is full.
@@ -24,6 +25,9 @@ public enum Urgency {
 
     /** It takes a wave's proposals apart. */
     PROPOSALS(600, 0),
+
+    /** It has the most to do, and would otherwise keep a core from those above for 3 ms at a time. */
+    CLIENTS(1_000, 0),
 
     /** No message waits for it, but it must keep up. */
     BULK(20_000, 0),
@@ -42,6 +46,12 @@ public enum Urgency {
     Urgency(long turnMicros, int leastNiceness) {
         this.turnMicros = turnMicros;
         this.leastNiceness = leastNiceness;
+    }
+
+    /** Returns the same transport. */
+    public Transport giveTo(Transport transport) {
+        transport.loops().forEach(loop -> loop.execute(this::takeOnThisThread));
+        return transport;
     }
 
     /** Any thread that this one starts inherits it. The policy and the niceness that an operator has given the process stay. */

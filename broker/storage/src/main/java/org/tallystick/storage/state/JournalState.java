@@ -252,8 +252,8 @@ final class JournalState {
         if (batch.sliceCount() > 0) {
             partition.log.appendRecords(batch);
             if (!batch.unnumberedApps().isEmpty()) {
- batch.unnumberedApps().forEach(apps::assign);
-}
+                batch.unnumberedApps().forEach(apps::assign);
+            }
         } else {
             Snapshot startBefore = partition.log.summary().start();
             partition.log.appendCheckpoint(batch.batch());
