@@ -485,19 +485,14 @@ public final class StoppedReplica {
                 ? proof.view()
                 : Objects.requireNonNull(stored.lock()).leaf().view();
         if (bases.givesUp(new Leaf(stored.partition(), view, head.height(), head.hash()))) {
-            throw new RecoveryRefusedException(
-                    "Nothing was done. In partition ID " + stored.partition()
-                            + " this node holds certified batches up to height "
-                            + head.height()
-                            + ", and the recovery keeps only "
-                            + bases.basesAfter(stored.partition(), view)
-                                    .getLast()
-                                    .height()
-                            + (stored.partition() == Catalog.GOVERNANCE_PARTITION
-                                    ? ". If the other nodes have not run"
-                                    : ". If nobody has published")
-                            + " since, a recovery with a higher number and this node's report saves them."
-                            + " Otherwise run `tally recover set-aside`, since the data folder is their only copy, and enact again.");
+            long kept = bases.basesAfter(stored.partition(), view).getLast().height();
+            boolean isGovernance = stored.partition() == Catalog.GOVERNANCE_PARTITION;
+            throw new RecoveryRefusedException("Nothing was done. In partition ID " + stored.partition()
+                    + " this node holds certified batches up to height " + head.height()
+                    + ", and the recovery keeps only " + kept
+                    + (isGovernance ? ". If the other nodes have not run" : ". If nobody has published")
+                    + " since, a recovery with a higher number and this node's report saves them. Otherwise run"
+                    + " `tally recover set-aside`, since the data folder is their only copy, and enact again.");
         }
     }
 }
