@@ -43,6 +43,7 @@ function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, contents
     }),
     Topic: verdict.topic,
     "Published by": `${verdict.publisher.member}/${verdict.publisher.app}, as its message ${verdict.sequence}`,
+    ...(verdict.publisher.guestUntilMillis && { Guest: `until ${moment(verdict.publisher.guestUntilMillis)}` }),
     "Logged at": `offset ${verdict.offset} of partition ${verdict.partition}, in group ${verdict.group}`,
     Time: moment(verdict.timeMillis),
     "Signed by": contents.signers.join(", "),

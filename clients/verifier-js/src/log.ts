@@ -14,11 +14,15 @@ const MOST_ENDED_ROWS = 31;
 const MOST_ENDINGS = 4;
 const MOST_LISTED_CREDENTIALS = 16;
 const MOST_BATCH_BYTES = 2_097_152;
+/** Added to the length of a guest's name. */
+const GUEST = 2 ** 15;
 
 /** A `SliceHeader` with its `Authorship`. */
 export interface SignedSlice {
   member: number;
   app: string;
+  /** 0 unless the app is a guest. */
+  guestUntilMillis: bigint;
   signingKey: Bytes;
   encodedApp: Bytes;
   encodedPublisher: Bytes;
@@ -74,9 +78,13 @@ export interface Checkpoint {
 function readSliceStart(reader: Reader) {
   const start = reader.position;
   const member = reader.u8();
-  const app = reader.name();
+  const length = reader.u16();
+  const isGuest = length >= GUEST;
+  const app = reader.name(isGuest ? length - GUEST : length);
   const signingKey = reader.key();
   reader.key(); // agreement key
+  const guestUntilMillis = isGuest ? reader.u64() : 0n;
+  must(!isGuest || (guestUntilMillis > 0n && app !== "authority"), "a guest must expire, and cannot carry votes");
   const encodedApp = reader.since(start);
   const instance = reader.u64(63n);
   const expiresAtMillis = reader.u64();
@@ -88,6 +96,7 @@ function readSliceStart(reader: Reader) {
   return {
     member,
     app,
+    guestUntilMillis,
     signingKey,
     encodedApp,
     encodedPublisher,
@@ -290,6 +299,7 @@ export function readBatch(reader: Reader): Batch {
     const slice = readSlice(reader);
     must(reader.position - start <= MOST_BATCH_BYTES, "a batch is too large");
     must(slice.partition === header.partition, "a slice is in a batch of another partition");
+    must(slice.guestUntilMillis === 0n || header.level >= 4, "a batch's level has no guests");
     leaves.push(sliceLeaf(slice, records));
     records += slice.count;
     return slice;

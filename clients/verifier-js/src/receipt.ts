@@ -48,7 +48,11 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
     conclusive,
     partitionId: header.partition,
     ...place,
-    publisher: { member, app: slice.app },
+    publisher: {
+      member,
+      app: slice.app,
+      ...(slice.guestUntilMillis > 0n && { guestUntilMillis: String(slice.guestUntilMillis) }),
+    },
     offset: String(header.firstOffset + BigInt(recordsBefore + inSlice.index)),
     timeMillis: String(header.timeMillis),
     chainHash: hex(header.hash),

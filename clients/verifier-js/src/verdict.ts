@@ -20,7 +20,8 @@ export interface ReceiptVerdict extends Valid, Place {
   timeMillis: string;
   chainHash: string;
   /** The member is the one that held the seat at the time. The app's name is that member's word. */
-  publisher: { member: string; app: string };
+  /** Only a guest has an expiry, and its receipts stay valid after it. */
+  publisher: { member: string; app: string; guestUntilMillis?: string };
   instance: string;
   /** When the publisher ID expires, or "0" for a named one and "1" for an app-wide one. */
   expiresAtMillis: string;

@@ -126,8 +126,8 @@ export class Reader {
     return this.take(this.u32());
   }
 
-  text(): string {
-    const encoded = this.take(this.u16());
+  text(length = this.u16()): string {
+    const encoded = this.take(length);
     try {
       return UTF8.decode(encoded);
     } catch {
@@ -135,8 +135,8 @@ export class Reader {
     }
   }
 
-  name(): string {
-    const value = this.text();
+  name(length = this.u16()): string {
+    const value = this.text(length);
     must(isName(value), "a name has characters or a length that names may not have");
     return value;
   }

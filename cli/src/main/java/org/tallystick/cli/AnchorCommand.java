@@ -27,6 +27,10 @@ final class AnchorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (profile.read().credential().app().isGuest()) {
+            throw new CommandException(
+                    "Nothing was renewed, because that takes the governance log, which is closed to guests. Any full app of a member can anchor these files for you.");
+        }
         var files = new LinkedHashMap<Path, Path>();
         for (Path given : paths) {
             for (Path file : ProofFolders.filesOf(given)) {
@@ -34,6 +38,7 @@ final class AnchorCommand implements Callable<Integer> {
             }
         }
         try (TallyClient client = profile.connect()) {
+
             // Nothing may be judged by keys that a quorum knows to be retired.
             GovernanceSource.failIfInDoubt(
                     client.governance().read(Catalog::head).join().possiblyStale());

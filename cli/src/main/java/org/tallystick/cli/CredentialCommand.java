@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -64,10 +65,31 @@ final class CredentialCommand {
                             names = "--no-member-secret",
                             description = "Leave out the pass with which the app gets the keys of encrypted topics.")
                     boolean lacksPass,
+            @Option(
+                            names = "--guest",
+                            description =
+                                    "For an outsider. No list of apps covers it, so it has only what `tally grant` gives it. It needs --valid-for.")
+                    boolean isGuest,
+            @Option(
+                            names = "--valid-for",
+                            paramLabel = "AGE",
+                            converter = Units.Lifetime.class,
+                            description = "How long a guest's credential lasts, such as 30d or 1y.")
+                    @Nullable
+                    Long validMillis,
             @Mixin KeyringOptions keyring,
             @Mixin SecretTopicOptions secretTopics,
             @Mixin MirrorOptions mirrors) {
         Names.require(app);
+        if (isGuest != (validMillis != null)) {
+            throw new CommandException(
+                    isGuest
+                            ? "Nothing was issued. A guest expires, so say when, as in --valid-for 30d."
+                            : "Nothing was issued. Only a guest expires, so --valid-for needs --guest.");
+        }
+        long guestUntilMillis = validMillis == null
+                ? AppId.NO_GUEST
+                : Math.ceilDiv(System.currentTimeMillis() + validMillis, 1000) * 1000;
         if (publicKey != null && (!keyring.trusted().isEmpty() || !secretTopics.isEmpty() || !mirrors.isEmpty())) {
             throw new CommandException(
                     "With --public-key, --trust-authority, --secret-topic and --mirror belong to `tally credential accept`.");
@@ -77,23 +99,44 @@ final class CredentialCommand {
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
+        if (isGuest) {
+            refuseAFullAppsName(app, authorityFile, roster, roster.memberName(member));
+        }
         Function<AppId, TopicKeyring> keyringOf =
-                id -> lacksPass ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
+                id -> lacksPass || isGuest ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
-            ClientProfile profile =
-                    ClientProfile.issue(roster, member, authority, app).withMirrors(mirrors.parse(roster));
+            ClientProfile profile = (isGuest
+                            ? ClientProfile.issueToGuest(roster, member, authority, app, guestUntilMillis)
+                            : ClientProfile.issue(roster, member, authority, app))
+                    .withMirrors(mirrors.parse(roster));
             profile = profile.withKeyring(
                     keyringOf.apply(profile.credential().app()).expecting(secretTopics.parse(roster, member)));
             new IssuedCredentials(authorityFile)
                     .add(roster, profile.credential().app());
             profile.write(file, rosterFile);
         } else {
-            var id = new AppId(member, app, PublicFiles.readApp(publicKey));
+            var id = new AppId(member, app, PublicFiles.readApp(publicKey), guestUntilMillis);
             TopicKeyring issued = keyringOf.apply(id);
             new IssuedCredentials(authorityFile).add(roster, id);
             PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, id), issued);
         }
-        System.out.println("Issued a credential to " + roster.memberName(member) + "/" + app + " in " + file + ".");
+        String name = roster.memberName(member) + "/" + app;
+        System.out.println("Issued a credential to " + name + " in " + file + ".");
+        if (isGuest) {
+            System.out.println("It is a guest's, and expires at " + Instant.ofEpochMilli(guestUntilMillis)
+                    + ". It has only the rights that `tally grant " + name + "` shows.");
+        }
+    }
+
+    /** Receipts, revocations and caps go by the name. */
+    static void refuseAFullAppsName(String app, Path authorityFile, Roster roster, String member) {
+        var issued = new IssuedCredentials(authorityFile);
+        if (issued.of(roster.exchange(), member).stream()
+                .anyMatch(entry -> entry.app().equals(app) && entry.guestUntil() == null)) {
+            throw new CommandException(
+                    "Nothing was done, because " + issued.file() + " records a full credential of " + member + "/" + app
+                            + ", which has all that its member's name is listed for. Give the guest a name of its own.");
+        }
     }
 
     @Command(description = "On the app's machine: check a credential, and make a profile of it and the app's keys.")
@@ -141,7 +184,7 @@ final class CredentialCommand {
     }
 
     private static Table tableOf(IssuedCredentials issued, Catalog catalog, String member) {
-        var table = new Table("APP", "STATE", "ISSUED", "KEY");
+        var table = new Table("APP", "STATE", "ISSUED", "KEY", "GUEST UNTIL");
         List<IssuedCredentials.Entry> entries = issued.of(catalog.roster().exchange(), member);
         for (IssuedCredentials.Entry entry : entries) {
             boolean isValid = !catalog.publisherRules()
@@ -150,7 +193,14 @@ final class CredentialCommand {
                     .seatHistory()
                     .issuersOf(ProfileOptions.memberNamed(catalog.roster(), member))
                     .contains(entry.authority());
-            table.add(entry.app(), !isValid ? "revoked" : isVoid ? "void" : "valid", entry.issuedAt(), entry.key());
+            Instant until = entry.guestUntil();
+            boolean isExpired = until != null && !until.isAfter(Instant.now());
+            table.add(
+                    entry.app(),
+                    !isValid ? "revoked" : isVoid ? "void" : isExpired ? "expired" : "valid",
+                    entry.issuedAt(),
+                    entry.key(),
+                    until == null ? "-" : until);
         }
         catalog.decisions().all().stream()
                 .filter(decision -> decision.state() == Decision.State.ENACTED)
@@ -163,7 +213,7 @@ final class CredentialCommand {
                         entries.stream().noneMatch(entry -> entry.key().equals(revoke.key())))
                 .distinct()
                 .forEach(revoke ->
-                        table.add(revoke.app(), "revoked", "-", revoke.key() == null ? "(any)" : revoke.key()));
+                        table.add(revoke.app(), "revoked", "-", revoke.key() == null ? "(any)" : revoke.key(), "-"));
         return table;
     }
 

@@ -89,6 +89,10 @@ final class GovernanceOptions {
     /** A member connects as its own courier, so it needs no app and no app can be in its way. */
     TallyClient connect() {
         if (authorityFile == null) {
+            if (profile.read().credential().app().isGuest()) {
+                throw new CommandException(
+                        "That is in the governance log, which is closed to guests. `tally topic list` shows what this one may use.");
+            }
             return profile.connect();
         }
         return profile.connect(courierIn(roster()));

@@ -48,6 +48,7 @@ import picocli.CommandLine.Option;
             RosterCommand.class,
             GroupCommand.class,
             CredentialCommand.class,
+            GrantCommand.class,
             ProposeCommand.class,
             ProposalCommand.class,
             LimitCommand.class,

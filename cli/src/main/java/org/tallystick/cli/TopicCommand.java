@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AllowGuests;
 import org.tallystick.ledger.governance.Amounts;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -123,6 +125,40 @@ final class TopicCommand {
             System.out.println("The topic " + name + " has a new key, for the readers " + readers
                     + ". Every publisher uses it within two minutes.");
         }
+    }
+
+    @Command(
+            description =
+                    "Show the guests of a topic, or say whether other members may grant theirs rights in your member's topic.")
+    void guests(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--allow", description = "Each member may pass on the rights that it has there.")
+                    boolean allows,
+            @Option(names = "--forbid", description = "Only the owner's guests have rights there, as in a new topic.")
+                    boolean forbids,
+            @Mixin ProposalOptions proposal) {
+        if (allows && forbids) {
+            throw new CommandException("Nothing was done. Give either --allow or --forbid.");
+        } else if (allows || forbids) {
+            proposal.propose(new AllowGuests(name, allows));
+            return;
+        }
+        proposal.governance()
+                .show(
+                        catalog -> {
+                            if (catalog.topic(name).isEmpty()) {
+                                throw new CommandException("There is no topic '" + SafeText.printable(name) + "'.");
+                            }
+                            return Map.entry(
+                                    catalog.guests().areAllowedIn(name, Long.MAX_VALUE),
+                                    GrantCommand.tableOf(
+                                            catalog, grant -> grant.topic().equals(name)));
+                        },
+                        shown -> {
+                            System.out.println(
+                                    "Other members' guests are " + (shown.getKey() ? "allowed." : "forbidden."));
+                            shown.getValue().print();
+                        });
     }
 
     @Command(

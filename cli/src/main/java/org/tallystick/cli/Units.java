@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.ITypeConverter;
@@ -25,6 +26,12 @@ final class Units {
                     new Unit("s", 1000),
                     new Unit("ms", 1)));
 
+    /** Only for reading. */
+    private static final Units MILLIS_OR_YEARS = new Units(
+            "an age such as 12h, 30d or 1y",
+            Stream.concat(Stream.of(new Unit("y", 365 * 86_400_000L)), MILLIS.largestFirst.stream())
+                    .toList());
+
     static final Units BYTES = new Units(
             "a size such as 64KiB, 500MiB or 10GiB",
             List.of(
@@ -38,6 +45,18 @@ final class Units {
         @Override
         public Long convert(String text) {
             return MILLIS.parse(text);
+        }
+    }
+
+    /** How long a guest's credential lasts. */
+    static final class Lifetime implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            long millis = MILLIS_OR_YEARS.parse(text);
+            if (millis < 1000 || millis > MILLIS_OR_YEARS.parse("100y")) {
+                throw new TypeConversionException("a guest's credential must last from 1s to 100y");
+            }
+            return millis;
         }
     }
 

@@ -135,8 +135,11 @@ final class VerdictText {
                         "\n",
                         contentOf(ProvenMessage.of(receipt, roster)),
                         topicLine(receipt.provenance().placement(), receipt.partitionId()),
-                        "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
-                                + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
+                        "  publisher     " + receipt.publisherMember(roster) + "/" + app.name()
+                                + (app.isGuest()
+                                        ? ", a guest until " + Instant.ofEpochMilli(app.guestUntilMillis())
+                                        : "")
+                                + ", instance " + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
                         "  logged at     offset " + receipt.offset() + " in " + roster.name() + ", "
                                 + Instant.ofEpochMilli(receipt.timeMillis()),
                         "  chain hash    " + receipt.chainHash(),

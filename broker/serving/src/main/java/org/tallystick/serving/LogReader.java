@@ -165,9 +165,13 @@ final class LogReader {
     }
 
     List<PlacementProof> placement(String topic, PlacementIndex placements) {
-        return history.checkpoint(Catalog.GOVERNANCE_PARTITION)
+        return governanceCheckpoint()
                 .map(latest -> placements.prove(topic, latest))
                 .orElse(List.of());
+    }
+
+    Optional<CertifiedCheckpoint> governanceCheckpoint() {
+        return history.checkpoint(Catalog.GOVERNANCE_PARTITION);
     }
 
     ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {

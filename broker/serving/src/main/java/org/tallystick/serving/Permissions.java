@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
@@ -21,14 +22,31 @@ import org.tallystick.ledger.roster.Roster;
  * It binds honest nodes only: a lying member can show anyone anything that it holds.
  */
 final class Permissions {
+    /** The catalog after one batch, as far as it keeps no history of its own. */
+    record LogState(long height, long grownAtHeight, int recovery, Roster roster, boolean hasUnplacedTopics) {
+        static LogState of(Catalog catalog) {
+            long height = catalog.head().height();
+            return new LogState(
+                    height,
+                    catalog.placements().lastGrowthUpTo(height),
+                    catalog.recovery(),
+                    catalog.roster(),
+                    catalog.hasUnplacedTopics());
+        }
+    }
+
     private final Revocations revocations;
+    private final GuestRights guests;
     private final Supplier<Roster> latestRoster;
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new ConcurrentSkipListMap<>();
     private volatile boolean isAllOpen = true;
     private volatile int level;
+    private volatile LogState state;
 
     Permissions(Catalog catalog, Supplier<Roster> latestRoster) {
         revocations = catalog.revocations();
+        guests = catalog.guests();
+        state = LogState.of(catalog);
         level = levelOf(catalog);
         this.latestRoster = latestRoster;
     }
@@ -46,6 +64,7 @@ final class Permissions {
         if (catalog.revisedAtHeight() > 0) {
             isAllOpen = false;
         }
+        state = LogState.of(catalog);
     }
 
     /**
@@ -79,6 +98,14 @@ final class Permissions {
         return catalog.head().height() == 0 ? FormatLevel.FIRST : catalog.level();
     }
 
+    LogState state() {
+        return state;
+    }
+
+    GuestRights guests() {
+        return guests;
+    }
+
     int level() {
         return level;
     }
@@ -88,8 +115,14 @@ final class Permissions {
         return revocations.heightOf(member, app);
     }
 
-    /** For a hosted partition and an app that is not revoked. */
+    /** For a hosted partition and an app that is neither revoked nor expired. */
     boolean has(Right right, String member, AppId app, int partition) {
+        if (app.isGuest()) {
+            Map.Entry<Integer, TopicHistory> nearest = byFirstPartition.floorEntry(partition);
+            return nearest != null
+                    && nearest.getValue().latest().indexOf(partition) >= 0
+                    && guests.allows(member, app.name(), nearest.getValue(), right, state.height);
+        }
         Map.Entry<Integer, TopicHistory> topic = isAllOpen ? null : byFirstPartition.floorEntry(partition);
         return topic == null || topic.getValue().latest().access().of(right).includes(member, app.name());
     }

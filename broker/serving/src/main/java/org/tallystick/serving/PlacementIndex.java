@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -59,6 +60,11 @@ final class PlacementIndex {
         return entry != null
                 && !entry.history.latest().isDeleted()
                 && entry.placements.getLast().placement.firstPartition() > partition;
+    }
+
+    /** Empty until the topic has been placed. */
+    synchronized Optional<TopicHistory> historyOf(String topic) {
+        return Optional.ofNullable(byName.get(topic)).map(Entry::history);
     }
 
     /** Empty if there is no such topic. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -32,6 +33,7 @@ final class QueryHandler {
     private boolean isAwaitingStatus;
     private boolean isAwaitingStandings;
     private boolean isAwaitingEnds;
+    private boolean isAwaitingExcerpt;
     private int accusations;
 
     QueryHandler(Session session) {
@@ -140,20 +142,45 @@ final class QueryHandler {
             answerFromLog(
                     query.id(),
                     Catalog.GOVERNANCE_PARTITION,
-                    () -> false,
+                    session.app::isGuest,
                     false,
-                    (log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
+                    (log, _) -> new ToClient.Placed(
+                            query.id(),
+                            session.mayKnowOf(query.topic(), Right.values())
+                                    ? log.placement(query.topic(), shard.placements)
+                                    : List.of()));
         }
     }
 
     void answer(ToNode.GrowthQuery query) {
         if (session.isRevoked()
                 || !shard.mayAnswer()
-                || shard.placements.goesOnAfter(query.topic(), query.afterPartition())) {
+                || (shard.placements.goesOnAfter(query.topic(), query.afterPartition())
+                        && session.mayKnowOf(query.topic(), Right.values()))) {
             answer(new ToNode.PlacementQuery(query.id(), query.topic()));
         } else {
             session.send(new ToClient.Placed(query.id(), List.of()));
         }
+    }
+
+    /** Also for a guest that is revoked or has expired, which has no other way to learn that. */
+    void answer(ToNode.ExcerptQuery query) {
+        if (isAwaitingExcerpt || !session.app.isGuest()) {
+            fail(query.id(), 0, isAwaitingExcerpt ? QueryError.BUSY : QueryError.FORBIDDEN);
+            return;
+        }
+        isAwaitingExcerpt = true;
+        Consumer<ToClient> send = answer -> {
+            isAwaitingExcerpt = false;
+            session.send(answer);
+        };
+        var excerpt = new ExcerptWriter(session);
+        session.reads.lookUp(
+                Catalog.GOVERNANCE_PARTITION,
+                true,
+                (log, reach) -> excerpt.answer(query, log, reach),
+                send,
+                error -> send.accept(new ToClient.Failed(query.id(), 0, error)));
     }
 
     void answer(ToNode.StandingsQuery query) {
@@ -178,7 +205,7 @@ final class QueryHandler {
 
     /** P9: a revoked app takes no place in its member's queue, where the others wait for the key that its revocation has brought. */
     void answer(ToNode.KeyRequest request) {
-        if (session.isRevoked()) {
+        if (session.isRevoked() || session.app.isGuest()) {
             session.send(new ToClient.KeyRefused(request.id(), KeyRefusal.FORBIDDEN));
             return;
         }
@@ -286,7 +313,7 @@ final class QueryHandler {
                 .boxed()
                 .toList();
         long bytes = MemoryQuotas.SUBSCRIPTION_BYTES + (long) MemoryQuotas.ASKED_PARTITION_BYTES * hosted.size();
-        if (topic.placements().isEmpty()) {
+        if (topic.placements().isEmpty() || !session.mayKnowOf(query.topic(), Right.READ)) {
             fail(query.id(), 0, QueryError.UNKNOWN_PARTITION);
         } else if (isAwaitingEnds || !session.quota.tryTake(bytes)) {
             fail(query.id(), 0, QueryError.BUSY);
@@ -328,7 +355,7 @@ final class QueryHandler {
         isAwaitingStatus = true;
         shard.statusAnswers.ask(query.withViews(), status -> {
             isAwaitingStatus = false;
-            session.send(new ToClient.Status(query.id(), status));
+            session.send(new ToClient.Status(query.id(), session.app.isGuest() ? status.forAGuest() : status));
         });
     }
 

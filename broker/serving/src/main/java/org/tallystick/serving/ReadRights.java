@@ -41,9 +41,10 @@ public final class ReadRights {
     }
 
     /** For a partition that it knows. */
-    public boolean mayRead(AppId app, int partition) {
+    public boolean mayRead(AppId app, int partition, long dateMillis) {
         String member = permissions.memberOf(app);
         return permissions.revokedAt(member, app) == Revocations.NEVER
+                && !app.hasExpiredBy(dateMillis)
                 && permissions.has(Right.READ, member, app, partition);
     }
 }

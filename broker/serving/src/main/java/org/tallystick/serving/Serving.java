@@ -47,6 +47,7 @@ public final class Serving {
     }
 
     private final int groupId;
+    private final ServingHost host;
     private final Catalog catalog;
     private final Permissions permissions;
     private final PlacementIndex placements = new PlacementIndex();
@@ -68,6 +69,7 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
+        this.host = host;
         admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
@@ -105,9 +107,10 @@ public final class Serving {
         return mailboxes.get(index).shard;
     }
 
-    /** Any thread may call this. */
+    /** An expired guest counts as revoked. Any thread may call this. */
     public boolean isRevoked(AppId app) {
-        return permissions.revokedAt(permissions.memberOf(app), app) != Revocations.NEVER;
+        return app.hasExpiredBy(host.dateMillis())
+                || permissions.revokedAt(permissions.memberOf(app), app) != Revocations.NEVER;
     }
 
     /** What the governance log says of encrypted topics. Any thread may take its views. */

@@ -2,6 +2,7 @@ package org.tallystick.serving;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
@@ -28,6 +29,8 @@ public final class Session {
     /** About what an acknowledgement takes besides its records' hashes. */
     private static final int PROOF_BYTES = 1536;
 
+    private static final long EXPIRY_STEP_MILLIS = 1000;
+
     final Shard shard;
     final AppId app;
     final MemoryQuotas.Account quota;
@@ -45,8 +48,9 @@ public final class Session {
     private int gatheredBytes;
     private boolean hasGatheredAcknowledgement;
     private final QueryHandler queryHandler;
-    private final String member;
+    final String member;
     private long revokedAtHeight;
+    private boolean isExpired;
     private final ClientLink link;
     private boolean isOverrun;
     private boolean isUnsettled;
@@ -64,6 +68,25 @@ public final class Session {
         this.publishHandler = new PublishHandler(this, app);
         this.subscriptions = new Subscriptions(this);
         this.queryHandler = new QueryHandler(this);
+        if (app.isGuest()) {
+            isExpired = app.hasExpiredBy(shard.host.dateMillis());
+            awaitExpiry();
+        }
+    }
+
+    /** In short steps, since the date may leap, and a timer keeps a closed session in memory. */
+    private void awaitExpiry() {
+        long leftMillis = Math.clamp(app.guestUntilMillis() - shard.host.dateMillis(), 1, EXPIRY_STEP_MILLIS);
+        shard.thread.schedule(leftMillis * 1000, () -> {
+            if (!isClosed && !isRevoked() && app.hasExpiredBy(shard.host.dateMillis())) {
+                isExpired = true;
+                subscriptions.endForbidden();
+                link.onRevoked();
+                shard.settle();
+            } else if (!isClosed && !isRevoked()) {
+                awaitExpiry();
+            }
+        });
     }
 
     public void onRequest(ToNode request) {
@@ -91,6 +114,7 @@ public final class Session {
             case ToNode.GrowthQuery query -> queryHandler.answer(query);
             case ToNode.StandingsQuery query -> queryHandler.answer(query);
             case ToNode.EndsQuery query -> queryHandler.answer(query);
+            case ToNode.ExcerptQuery query -> queryHandler.answer(query);
             case ToNode.KeyRequest query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.StandBy standBy -> {
@@ -246,9 +270,21 @@ public final class Session {
         return shard.lostPartitions.contains(partition) ? QueryError.UNAVAILABLE : null;
     }
 
+    /** The governance log names every topic, app and proposal, so a guest gets a {@link GuestExcerpt} in its place. */
     boolean mayRead(int partition) {
         return partition == Catalog.GOVERNANCE_PARTITION
-                || (!isRevoked() && shard.permissions.has(Right.READ, member, app, partition));
+                ? !app.isGuest()
+                : !isRevoked() && shard.permissions.has(Right.READ, member, app, partition);
+    }
+
+    /** A guest is answered about any topic without one of these rights as if there were none of that name. */
+    boolean mayKnowOf(String topic, Right... rights) {
+        long height = shard.permissions.state().height();
+        return !app.isGuest()
+                || shard.placements.historyOf(topic).stream()
+                        .anyMatch(history -> Stream.of(rights)
+                                .anyMatch(right ->
+                                        shard.permissions.guests().allows(member, app.name(), history, right, height)));
     }
 
     boolean mayPublish(int partition) {
@@ -265,7 +301,7 @@ public final class Session {
                 : answer instanceof ToClient.Latest latest ? latest.proof() : null;
         if (slice != null) {
             return mayRead(partition)
-                    || shard.permissions.isPublishedBy(member, slice)
+                    || (shard.permissions.isPublishedBy(member, slice) && (!app.isGuest() || mayPublish(partition)))
                     || slice.header().publisher().app().equals(app);
         }
         boolean holdsCheckpoint = answer instanceof ToClient.SliceTrimmed
@@ -278,8 +314,13 @@ public final class Session {
         return height < revokedAtHeight;
     }
 
+    /** An expired guest counts as revoked. */
     public boolean isRevoked() {
-        return revokedAtHeight != Revocations.NEVER;
+        return isExpired || revokedAtHeight != Revocations.NEVER;
+    }
+
+    boolean isExpired() {
+        return isExpired;
     }
 
     void onRightsRevised() {

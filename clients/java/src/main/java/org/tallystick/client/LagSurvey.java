@@ -94,7 +94,7 @@ final class LagSurvey {
     }
 
     private Set<Name> registersWrittenSince(long timeMillis) {
-        String topic = Register.topicOf(client.roster().memberName(client.app().member()));
+        String topic = Register.topicOf(client);
         int partitions = client.knownTopic(topic)
                 .thenApply(Topic::partitionCount)
                 .exceptionallyCompose(error -> Register.isMissing(error)

@@ -36,8 +36,7 @@ final class RecoveredRegisters {
     }
 
     private CompletableFuture<Topic> registers() {
-        return client.knownTopic(
-                Register.topicOf(client.roster().memberName(client.app().member())));
+        return client.knownTopic(Register.topicOf(client));
     }
 
     /** A topic that has been created after a recovery has higher IDs than any that it lost. */

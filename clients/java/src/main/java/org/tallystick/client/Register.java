@@ -81,7 +81,8 @@ public final class Register implements AutoCloseable {
         boolean isAppWide = kind == Kind.APP_WIDE || kind == Kind.BRIEF_AND_APP_WIDE;
         this.client = client;
         this.member = client.roster().memberName(app.member());
-        this.topic = isBrief ? briefTopicOf(member) : topicOf(member);
+        String holder = TopicCreationRules.registerHolderOf(member, app);
+        this.topic = isBrief ? briefTopicOf(holder) : topicOf(holder);
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
@@ -97,7 +98,13 @@ public final class Register implements AutoCloseable {
         return TopicCreationRules.registersOf(member);
     }
 
-    /** The same for {@link TallyClient#briefRegister}. */
+    /** Where the client's own app keeps its registers. A guest has a topic to itself. */
+    static String topicOf(TallyClient client) {
+        return topicOf(TopicCreationRules.registerHolderOf(
+                client.roster().memberName(client.app().member()), client.app()));
+    }
+
+    /** The same as {@link #topicOf(String)}, for {@link TallyClient#briefRegister}. */
     public static String briefTopicOf(String member) {
         return TopicCreationRules.briefRegistersOf(member);
     }

@@ -67,6 +67,14 @@ public record ClientProfile(
                 TopicKeyring.issue(roster.exchange(), List.of(authority), app));
     }
 
+    /** The same for a guest, which gets no pass for the keys of encrypted topics. */
+    public static ClientProfile issueToGuest(
+            Roster roster, int member, SigningKey authority, String appName, long untilMillis) {
+        var keys = PrivateKeys.generate(RANDOM);
+        var app = new AppId(member, appName, keys.publicKeys(), untilMillis);
+        return new ClientProfile(roster, keys, Credential.issue(roster, authority, app), member);
+    }
+
     /** @throws ConfigException if the profile or the roster that it names is missing or wrong */
     public static ClientProfile read(Path file) {
         return JsonFile.read(file, "client profile", in -> parse(in, RosterMemory.beside(file)));

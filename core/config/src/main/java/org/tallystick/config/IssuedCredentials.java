@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -23,9 +24,16 @@ public final class IssuedCredentials {
     /**
      * @param key the app's signing key
      * @param authority the key that issued it
+     * @param guestUntil null unless it is a guest's
      */
     public record Entry(
-            Instant issuedAt, Digest exchange, String member, String app, VerifyingKey key, VerifyingKey authority) {}
+            Instant issuedAt,
+            Digest exchange,
+            String member,
+            String app,
+            VerifyingKey key,
+            VerifyingKey authority,
+            @Nullable Instant guestUntil) {}
 
     private final Path file;
 
@@ -48,7 +56,8 @@ public final class IssuedCredentials {
                 app.keys().signing().toString(),
                 roster.members().get(app.member()).authority().toString());
         try {
-            AtomicFile.appendLine(file, line);
+            AtomicFile.appendLine(
+                    file, app.isGuest() ? line + " " + Instant.ofEpochMilli(app.guestUntilMillis()) : line);
         } catch (IOException e) {
             throw new ConfigException("Nothing was issued, because it cannot be recorded in " + file + ": " + e, e);
         }
@@ -72,14 +81,16 @@ public final class IssuedCredentials {
     private Entry parse(String line) {
         String[] fields = line.split(" ", -1);
         try {
-            MalformedException.require(fields.length == 6, "it needs six fields");
+            MalformedException.require(
+                    fields.length == 6 || fields.length == 7, "it needs six fields, and a guest's expiry");
             return new Entry(
                     Instant.parse(fields[0]),
                     Digest.fromHex(fields[1]),
                     fields[2],
                     fields[3],
                     new VerifyingKey(HexFormat.of().parseHex(fields[4])),
-                    new VerifyingKey(HexFormat.of().parseHex(fields[5])));
+                    new VerifyingKey(HexFormat.of().parseHex(fields[5])),
+                    fields.length == 7 ? Instant.parse(fields[6]) : null);
         } catch (MalformedException | IllegalArgumentException | DateTimeException e) {
             throw new ConfigException(file + " has a damaged line. Mend or remove it: " + line, e);
         }

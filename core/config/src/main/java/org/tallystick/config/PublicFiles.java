@@ -3,6 +3,8 @@ package org.tallystick.config;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +21,8 @@ import org.tallystick.ledger.roster.Roster;
 public final class PublicFiles {
     /** What a member gives an app that has made its own keys. */
     public record Issued(Credential credential, TopicKeyring keyring) {}
+
+    private static final String GUEST_UNTIL = "guestUntil";
 
     private PublicFiles() {}
 
@@ -89,7 +93,8 @@ public final class PublicFiles {
     static Credential parseCredential(JsonSection in, Roster roster, PublicKeys keys) {
         int member = in.member("member", roster);
         var credential = new Credential(
-                new AppId(member, in.text("app"), keys), new Signature(in.hex("credential", Signature.BYTES)));
+                new AppId(member, in.text("app"), keys, in.has(GUEST_UNTIL) ? guestUntilIn(in) : AppId.NO_GUEST),
+                new Signature(in.hex("credential", Signature.BYTES)));
         if (!credential.isValidIn(roster)) {
             throw in.wrong(
                     "credential",
@@ -99,11 +104,25 @@ public final class PublicFiles {
         return credential;
     }
 
+    private static long guestUntilIn(JsonSection in) {
+        try {
+            return Instant.parse(in.text(GUEST_UNTIL)).toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            throw in.wrong(GUEST_UNTIL, "must be the time that the credential was issued with");
+        }
+    }
+
     static ObjectNode toJson(Roster roster, Credential credential) {
-        return JsonFile.newObject()
+        ObjectNode json = JsonFile.newObject()
                 .put("member", roster.memberName(credential.app().member()))
                 .put("app", credential.app().name())
                 .put("credential", credential.issuerSignature().toString());
+        return credential.app().isGuest()
+                ? json.put(
+                        GUEST_UNTIL,
+                        Instant.ofEpochMilli(credential.app().guestUntilMillis())
+                                .toString())
+                : json;
     }
 
     static NodeEntry parseNode(JsonSection in) {

@@ -45,6 +45,10 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Change rights and retention, and revoke credentials, during the faults.")
     private boolean hasPolitics;
 
+    // Turn it on after a change to what a node answers, or to rights. See journal/guests.md.
+    @Option(names = "--guests", description = "Admit guests, whose rights come and go, and who ask about all else.")
+    private boolean hasGuests;
+
     // Turn it on after a change to keys, epochs or certificates. It caught four planted bugs, at seeds 1, 4, 21 and 34.
     // See journal/changing-the-roster.md.
     @Option(names = "--rosters", description = "Change keys and machines during the faults, and leak the retired keys.")
@@ -181,6 +185,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean isChosen(Variant variant) {
         return switch (variant) {
             case POLITICS -> hasPolitics;
+            case GUESTS -> hasGuests;
             case ROSTERS -> changesRoster;
             case RESIZES -> resizes;
             case AMNESIA -> losesManyDisks;

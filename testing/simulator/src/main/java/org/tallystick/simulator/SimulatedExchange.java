@@ -305,12 +305,16 @@ public final class SimulatedExchange {
 
     /** Proposes the changes, gathers the approvals that they need, and calls back once they have taken effect. */
     public void enact(int proposer, List<Change> changes, Runnable whenEnacted) {
+        changes.forEach(context.checker().rights().guests()::onProposed);
         GovernanceApp.enact(context, proposer, changes, whenEnacted);
     }
 
     public SubscriberApp subscriberAt(int home, Topic topic) {
-        return enrolled(
-                new SubscriberApp(context, newApp(home, "sub"), ClientOptions.DEFAULT, topic, group(0).expectsGrowth));
+        return subscriberAs(newApp(home, "sub"), topic);
+    }
+
+    SubscriberApp subscriberAs(SimulatedMembers.App identity, Topic topic) {
+        return enrolled(new SubscriberApp(context, identity, ClientOptions.DEFAULT, topic, group(0).expectsGrowth));
     }
 
     /** A subscriber that talks to no other member. Nobody waits for it to finish. */
@@ -327,7 +331,12 @@ public final class SimulatedExchange {
         return context.app(home, kind + "-" + group(0).names++);
     }
 
-    private <A extends SimulatedApp> A enrolled(A app) {
+    /** A guest of a founder, which has no right yet. */
+    SimulatedMembers.App newGuest(int member, long untilMillis) {
+        return context.founders().app(context.founders().roster(), member, "outsider-" + group(0).names++, untilMillis);
+    }
+
+    <A extends SimulatedApp> A enrolled(A app) {
         apps.add(app);
         return app;
     }

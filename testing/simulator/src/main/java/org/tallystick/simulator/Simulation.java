@@ -77,6 +77,7 @@ public final class Simulation {
 
     private final @Nullable RandomGovernance governance;
     private final @Nullable RandomSecrets secrets;
+    private final @Nullable RandomGuests guests;
 
     /** By group. Empty in the runs in which all history stays on the disks. */
     private List<RandomColdHistory> cold = List.of();
@@ -106,8 +107,9 @@ public final class Simulation {
         traffic = new RandomTraffic(exchange);
         governance = hasPolitics ? new RandomGovernance(exchange) : null;
         secrets = has(Variant.SECRETS) ? new RandomSecrets(exchange) : null;
+        guests = has(Variant.GUESTS) ? new RandomGuests(exchange, traffic) : null;
         rosterChanges = has(Variant.ROSTERS) || has(Variant.RESIZES)
-                ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null)
+                ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null && guests == null)
                 : null;
         exchange.setOnNewSeat(this::welcome);
     }
@@ -186,6 +188,7 @@ public final class Simulation {
         }
         withPolitics(RandomGovernance::addTopic);
         withSecrets(RandomSecrets::addTopic);
+        withGuests(RandomGuests::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
             if (rosterChanges != null && has(Variant.RESIZES) && dice.chance(0.3)) {
@@ -233,6 +236,7 @@ public final class Simulation {
         traffic.publishEverywhere();
         withPolitics(RandomGovernance::publish);
         withSecrets(RandomSecrets::publish);
+        withGuests(RandomGuests::publish);
         allowForExpiry();
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
@@ -299,7 +303,8 @@ public final class Simulation {
     private Optional<String> firstPending() {
         if (!traffic.hasAllTopics()
                 || (governance != null && !governance.isSettled())
-                || (secrets != null && !secrets.isSettled())) {
+                || (secrets != null && !secrets.isSettled())
+                || (guests != null && !guests.isSettled())) {
             return Optional.of("a topic or motion is not decided");
         }
         return exchange.apps().stream()
@@ -317,6 +322,12 @@ public final class Simulation {
     private void withPolitics(Consumer<RandomGovernance> step) {
         if (governance != null) {
             step.accept(governance);
+        }
+    }
+
+    private void withGuests(Consumer<RandomGuests> step) {
+        if (guests != null) {
+            step.accept(guests);
         }
     }
 
@@ -452,6 +463,7 @@ public final class Simulation {
                 .toList();
         lies.addAll(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
+        withGuests(_ -> lies.add(Lie.FORBIDDEN_SLICE));
         if (has(Variant.GROWTH)) {
             lies.add(Lie.GROWTH_HIDDEN);
         }
@@ -504,6 +516,7 @@ public final class Simulation {
         traffic.flow(durationMicros, randomFaults::isRaging);
         withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
         withSecrets(owner -> owner.flow(durationMicros, randomFaults::isRaging));
+        withGuests(hosts -> hosts.flow(durationMicros, randomFaults::isRaging));
         if (has(Variant.MIRRORS)) {
             world.repeat(durationMicros / dice.nextInt(2, 5), randomFaults::isRaging, this::addLateSubscriber);
         }
@@ -569,7 +582,7 @@ public final class Simulation {
     /** The storm lasts longer by the time that the members take. */
     private boolean recoverDuring(List<RandomFaults> storms, long durationMicros) {
         boolean decidesOnlyTopics =
-                groups.size() == 1 && governance == null && secrets == null && rosterChanges == null;
+                groups.size() == 1 && governance == null && secrets == null && guests == null && rosterChanges == null;
         List<RandomRecoveries> recoveries = IntStream.range(0, groups.size())
                 .mapToObj(group -> new RandomRecoveries(
                         groups.get(group), traffic, storms.get(group), has(Variant.LOSSES), decidesOnlyTopics))

@@ -32,5 +32,8 @@ public enum Variant {
     MIRRORS,
 
     /** With {@link RandomRosterChanges}, members join. Liars hide that, and more of them lie once the exchange can bear it. */
-    RESIZES
+    RESIZES,
+
+    /** With {@link RandomGuests}, guests gain and lose rights, expire, and ask about what is not theirs. */
+    GUESTS
 }

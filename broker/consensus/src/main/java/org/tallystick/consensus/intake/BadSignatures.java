@@ -8,6 +8,8 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.LevelRule;
 
 /**
  * Recovers from an app that puts a bad signature under tags that only some replicas accept. Those that cannot accept the
@@ -38,11 +40,18 @@ public final class BadSignatures {
     public void raise(InspectedMessage inspected) {
         for (BadSignature badSignature : inspected.badSignatures()) {
             long[] byIssuer = sentAt[inspected.sender()];
-            if (env.since(byIssuer[badSignature.issuer()]) >= REPEAT_MICROS) {
+            if (env.since(byIssuer[badSignature.issuer()]) >= REPEAT_MICROS && isReadableByAll(badSignature)) {
                 byIssuer[badSignature.issuer()] = env.now();
                 env.effects().broadcast(badSignature);
             }
         }
+    }
+
+    /** Below level 4 a peer may find a guest malformed, and would hold that against this node. */
+    private boolean isReadableByAll(BadSignature badSignature) {
+        Catalog catalog = core.partitions().catalog();
+        return !badSignature.header().publisher().app().isGuest()
+                || (catalog.head().height() > 0 && catalog.has(LevelRule.GUESTS));
     }
 
     /** Any of that member's unchecked slices may be as bad, and a batch that holds one may never find a quorum. */

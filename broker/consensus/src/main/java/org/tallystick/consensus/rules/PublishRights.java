@@ -5,6 +5,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -47,7 +48,7 @@ public final class PublishRights {
                         .isPresent()) {
             return false;
         }
-        if (isUnrestricted(restricted)) {
+        if (isUnrestricted(restricted) && !slice.isOfAGuest()) {
             return true;
         }
         AppId app = slice.publisher().app();
@@ -55,9 +56,16 @@ public final class PublishRights {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
-        return catalog.publisherRules().endedAt(slice.publisher()) > height
-                && (restricted == null
-                        || restricted.at(height).access().publishers().includes(member, app.name()));
+        if (catalog.publisherRules().endedAt(slice.publisher()) <= height) {
+            return false;
+        }
+        if (app.isGuest()) {
+            // The governance log has no topic, so no guest writes there.
+            return catalog.historyOf(slice.partition())
+                    .filter(topic -> catalog.guests().allows(member, app.name(), topic, Right.PUBLISH, height))
+                    .isPresent();
+        }
+        return restricted == null || restricted.at(height).access().publishers().includes(member, app.name());
     }
 
     private boolean isUnrestricted(@Nullable TopicHistory restricted) {

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -116,6 +117,12 @@ public final class ClientPort implements Acceptor {
         AppId id = app.credential().app();
         if (id.member() >= members) {
             throw new TransportException(Reason.UNREACHABLE, "it is about to start again with more members.");
+        }
+        // Its credential would go on to the peers, and one of an earlier release would find that malformed.
+        if (id.isGuest() && !LevelRule.GUESTS.holdsAt(serving.level())) {
+            throw new TransportException(
+                    Reason.UNREACHABLE,
+                    "it admits guests only once the exchange has a topic, and is at format level 4.");
         }
         String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
         if (objection != null) {

@@ -70,6 +70,10 @@ public final class Mirror implements Acceptor, AutoCloseable {
     public Mirror(MirrorConfig config, RightsFollower.Source governance, Supplier<Roster> provenRoster)
             throws IOException {
         ClientProfile profile = config.profile();
+        if (profile.credential().app().isGuest()) {
+            throw new ConfigException(
+                    "A guest cannot tell who may read what, so a mirror needs the profile of a full app.");
+        }
         int member = profile.credential().app().member();
         var rosters = new LatestRoster(profile.rosterMemory().extend(profile.roster()));
         rights = new RightsFollower(governance, provenRoster, rosters, System::nanoTime);

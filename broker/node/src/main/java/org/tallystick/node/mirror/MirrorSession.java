@@ -84,7 +84,7 @@ final class MirrorSession implements ConnectionHandler {
         } else if (rights.groupOf(partition).isEmpty()) {
             return QueryError.UNKNOWN_PARTITION;
         }
-        return rights.mayRead(app, partition) ? null : QueryError.FORBIDDEN;
+        return rights.mayRead(app, partition, System.currentTimeMillis()) ? null : QueryError.FORBIDDEN;
     }
 
     /** The right is checked again, since the store may have taken long. */

@@ -111,6 +111,9 @@ public final class AdminEngine {
 
     /** The whole log with its certificates. */
     public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
+        if (app.isGuest()) {
+            return CompletableFuture.failedFuture(closedToGuests());
+        }
         List<CertifiedRange> history = governance.keepHistory();
         return read(catalog -> List.copyOf(history));
     }
@@ -435,6 +438,10 @@ public final class AdminEngine {
 
     /** Logs a command, and then shows the catalog once it has reached the command's height. */
     private void logCommand(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+        if (app.isGuest()) {
+            result.completeExceptionally(closedToGuests());
+            return;
+        }
         // A slice holds each record with its length.
         int maxBytes = Catalog.averageBytesFor(app) - Integer.BYTES;
         byte[] record = command.encode();
@@ -478,6 +485,13 @@ public final class AdminEngine {
                     unread -> result.completeExceptionally(
                             unread.failure() == Failure.CLOSED ? closedAfter(logged.height()) : unread));
         });
+    }
+
+    private ClientException closedToGuests() {
+        return new ClientException(
+                Failure.FORBIDDEN,
+                "Nothing was done. A guest can neither read the governance log nor write to it. Ask " + member()
+                        + " to do this.");
     }
 
     private static ClientException closedAfter(long height) {

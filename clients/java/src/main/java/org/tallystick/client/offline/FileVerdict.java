@@ -67,13 +67,15 @@ public sealed interface FileVerdict {
             PublisherId publisher = receipt.publisher();
             Map<String, Object> fields = valid("receipt", isConclusive, receipt.partitionId());
             putPlace(fields, receipt.provenance().placement(), receipt.partitionId());
-            fields.put(
-                    "publisher",
-                    inOrder(
-                            "member",
-                            receipt.publisherMember(roster),
-                            "app",
-                            publisher.app().name()));
+            Map<String, Object> who = inOrder(
+                    "member",
+                    receipt.publisherMember(roster),
+                    "app",
+                    publisher.app().name());
+            if (publisher.app().isGuest()) {
+                who.put("guestUntilMillis", Long.toString(publisher.app().guestUntilMillis()));
+            }
+            fields.put("publisher", who);
             fields.put("offset", Long.toString(receipt.offset()));
             fields.put("timeMillis", Long.toString(receipt.timeMillis()));
             fields.put("chainHash", receipt.chainHash().toString());

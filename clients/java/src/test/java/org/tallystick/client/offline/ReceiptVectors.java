@@ -70,6 +70,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         addGroups();
         addCredentials();
         addEncrypted();
+        addGuests();
         return vectors;
     }
 
@@ -117,6 +118,21 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "broken-chain",
                 proofFactory.receipt(proofFactory.certified(first, third)).encode(),
                 "chain is broken");
+    }
+
+    /** The guest expired a moment after its message, and long before any reader's clock. */
+    private void addGuests() {
+        var full = new AppId(0, "forwarder", proofFactory.app.publicKeys());
+        var guest = new AppId(0, full.name(), full.keys(), ProofFactory.TIME_MILLIS + 1000);
+        var later = new AppId(0, full.name(), full.keys(), guest.guestUntilMillis() + 1);
+        Credential issued = Credential.issue(proofFactory.roster, proofFactory.authorities.get(0), guest);
+        Function<AppId, byte[]> receiptOf = app -> proofFactory
+                .receipt(proofFactory.certified(proofFactory.batch(
+                        genesis, proofFactory.slice(new Credential(app, issued.issuerSignature()), "Book it"))))
+                .encode();
+        valid("guest", receiptOf.apply(guest), "'app':'forwarder','guestUntilMillis':'1800000001000'}");
+        invalid("guest-as-a-full-app", receiptOf.apply(full), "credential");
+        invalid("guest-with-a-later-expiry", receiptOf.apply(later), "credential");
     }
 
     private void addEncrypted() {

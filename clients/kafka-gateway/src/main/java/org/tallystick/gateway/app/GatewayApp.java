@@ -23,8 +23,10 @@ import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
 
@@ -80,7 +82,8 @@ public final class GatewayApp {
 
     /** The client library creates those topics, on terms of its own. */
     public boolean keepsRegistersIn(String topic) {
-        return topic.equals(Register.topicOf(member)) || topic.equals(Register.briefTopicOf(member));
+        String holder = TopicCreationRules.registerHolderOf(member, id);
+        return topic.equals(Register.topicOf(holder)) || topic.equals(Register.briefTopicOf(holder));
     }
 
     public TopicPolicy policy() {
@@ -227,7 +230,7 @@ public final class GatewayApp {
 
     private TopicAuthorizationException forbidden(String verb, Right right, Topic topic) {
         return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name() + "'. "
-                + topic.howToGet(right, "A quorum of members"));
+                + (id.isGuest() ? GuestRights.howToGet(member) : topic.howToGet(right, "A quorum of members")));
     }
 
     /**

@@ -14,7 +14,7 @@ import org.tallystick.ledger.roster.Names;
 
 /**
  * A set of apps: everyone's, or those listed as {@code member} (all its apps) or {@code member/app}. Members go by name, so
- * one that takes another's seat inherits nothing. Immutable.
+ * one that takes another's seat inherits nothing. It covers no guest: see {@link GuestRights}. Immutable.
  */
 public final class AppSet implements Encodable {
     public static final int MAX_ENTRIES = 256;
@@ -83,14 +83,25 @@ public final class AppSet implements Encodable {
         return isEveryone || lists(member) || lists(member + "/" + app);
     }
 
+    /** Whether the member has the right at all. It could issue a credential under any name that is listed for it. */
+    public boolean includesAnAppOf(String member) {
+        int next = search(member + "/");
+        return isEveryone || lists(member) || (~next < ends.length && text.startsWith(member + "/", startOf(~next)));
+    }
+
     private boolean lists(String entry) {
+        return search(entry) >= 0;
+    }
+
+    /** Its index, or else the complement of the index that it would have. */
+    private int search(String entry) {
         int low = 0;
         int high = ends.length;
         while (low < high) {
             int middle = (low + high) >>> 1;
             int order = CharSequence.compare(entry, CharBuffer.wrap(text, startOf(middle), ends[middle]));
             if (order == 0) {
-                return true;
+                return middle;
             }
             if (order < 0) {
                 high = middle;
@@ -98,7 +109,7 @@ public final class AppSet implements Encodable {
                 low = middle + 1;
             }
         }
-        return false;
+        return ~low;
     }
 
     /** True if it has no app that the other lacks, whatever apps and members may come. */

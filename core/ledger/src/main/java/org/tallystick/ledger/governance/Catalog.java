@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
@@ -51,7 +52,7 @@ public final class Catalog implements EndedRows.Decisions {
     public static final int MAX_COMMAND_BYTES = 512;
 
     private final Levels levels = new Levels();
-    private final TopicTable topicTable = new TopicTable();
+    private final TopicTable topicTable;
     private final AgreedLimits agreedLimits;
     private final GovernanceShares shares = new GovernanceShares(this);
     private final Revocations revocations = new Revocations();
@@ -60,6 +61,7 @@ public final class Catalog implements EndedRows.Decisions {
     private final RowStock rowStock = new RowStock(this);
     private final KeyRegistry keys;
     private final Decisions decisions = new Decisions(this);
+    private final GuestRights guests = new GuestRights(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     /** The chain hash at each height that {@link #revisedAtHeight} has had. */
     private final Map<Long, Digest> revisions = new HashMap<>();
@@ -70,11 +72,35 @@ public final class Catalog implements EndedRows.Decisions {
     private long recoveryStatedAt;
 
     public Catalog(Roster roster) {
-        this.roster = roster.asFounded();
+        this(roster.asFounded(), new Placements());
+    }
+
+    private Catalog(Roster roster, Placements placements) {
+        this.roster = roster;
+        topicTable = new TopicTable(placements);
         agreedLimits = new AgreedLimits(this::roster);
         keys = new KeyRegistry(this, this.roster);
         topicTable.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
+    }
+
+    /**
+     * What a guest knows in place of a replay. It holds no decisions, limits or keys, and takes no batch.
+     *
+     * @param proofs verified ones, of all the excerpt's placements
+     */
+    public static Catalog of(GuestExcerpt excerpt, long height, List<PlacementProof> proofs, Roster roster, int seat) {
+        var catalog = new Catalog(roster, new ShownPlacements(proofs, excerpt.grownAtHeight()));
+        catalog.head = new ChainHead(GOVERNANCE_PARTITION, height, 0, 0, height, MerkleTree.leafHash(excerpt));
+        catalog.topicTable.show(excerpt.topics(), excerpt.recovery());
+        excerpt.topics()
+                .forEach(topic -> catalog.publisherRules.setBudget(topic.name(), PublisherRules.LEAST_USUAL_BUDGET, 0));
+        for (GuestExcerpt.Revocation one : excerpt.revocations()) {
+            catalog.revocations.add(one.revoke(), one.height());
+            catalog.publisherRules.add(one.revoke(), seat, one.height(), one.voidIssuers());
+            catalog.revisedAtHeight = one.height();
+        }
+        return catalog;
     }
 
     /** How many groups the exchange has by the end of this governance log. */
@@ -336,11 +362,15 @@ public final class Catalog implements EndedRows.Decisions {
         return keys;
     }
 
+    public GuestRights guests() {
+        return guests;
+    }
+
     public Decisions decisions() {
         return decisions;
     }
 
-    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential or a publisher ID. */
+    /** The last height that changed an existing topic or the roster, rejected a change of the roster, changed a guest's rights, or revoked a credential or a publisher ID. */
     public long revisedAtHeight() {
         return revisedAtHeight;
     }
@@ -391,6 +421,11 @@ public final class Catalog implements EndedRows.Decisions {
         return topicTable.planned(topic).partitionCount();
     }
 
+    /** Whether some topic or growth waits for the checkpoint that places it. */
+    public boolean hasUnplacedTopics() {
+        return topicTable.hasUnplaced();
+    }
+
     /** The governance log is kept for ever. */
     public Retention retentionOf(int partition) {
         return topicOf(partition).map(Topic::retention).orElse(Retention.FOREVER);
@@ -432,11 +467,9 @@ public final class Catalog implements EndedRows.Decisions {
             keys.onEnding(revoke.member());
         }
         int seat = seatOf(revoke.member());
-        publisherRules.add(
-                revoke,
-                seat,
-                head.height(),
-                roster().seatHistory().voidIssuersOf(seat).size());
+        int voidIssuers = roster().seatHistory().voidIssuersOf(seat).size();
+        publisherRules.add(revoke, seat, head.height(), voidIssuers);
+        guests.add(new GuestExcerpt.Revocation(revoke, head.height(), voidIssuers));
         shares.writeOff(revoke);
         revisedAtHeight = head.height();
     }

@@ -7,11 +7,13 @@ import org.tallystick.ledger.log.FormatLevel;
 
 /** One thing that a {@link Motion} asks for. It states the result, not a step, so what was approved is what applies. */
 public sealed interface Change extends Encodable
-        permits ChangeSeat,
+        permits AllowGuests,
+                ChangeSeat,
                 CreateTopic,
                 DeleteTopic,
                 GrowTopic,
                 SetAccess,
+                SetGuestRight,
                 SetRetention,
                 SetLevel,
                 SetLimit,
@@ -44,6 +46,8 @@ public sealed interface Change extends Encodable
             case DeleteTopic.TYPE -> DeleteTopic.read(in);
             case GrowTopic.TYPE -> GrowTopic.read(in);
             case SetAccess.TYPE -> SetAccess.read(in);
+            case SetGuestRight.TYPE -> SetGuestRight.read(in);
+            case AllowGuests.TYPE -> AllowGuests.read(in);
             case SetRetention.TYPE -> SetRetention.read(in);
             case SetLevel.TYPE -> SetLevel.read(in);
             case SetLimit.TYPE -> SetLimit.read(in);

@@ -9,7 +9,7 @@ import org.tallystick.ledger.roster.AppId;
  * authority. But it has a share of the log to itself, so that a stolen app cannot use up the room for its own revocation.
  */
 public final class Courier {
-    public static final String NAME = "authority";
+    public static final String NAME = AppId.COURIER;
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 8 * Limits.KIB;
 

@@ -17,7 +17,9 @@ public final class DecisionGrace {
     public static long microsAfter(Change change, long height, Catalog catalog) {
         if (change instanceof SetAccess access && removesAnApp(access, height, catalog)) {
             return access.right() == Right.READ ? READING_MICROS : PUBLISHING_MICROS;
-        } else if (change instanceof Revoke) {
+        } else if (change instanceof SetGuestRight grant && !grant.isGranted()) {
+            return grant.right() == Right.READ ? READING_MICROS : PUBLISHING_MICROS;
+        } else if (change instanceof Revoke || (change instanceof AllowGuests guests && !guests.areAllowed())) {
             return READING_MICROS;
         }
         return change instanceof RetirePublishers ? PUBLISHING_MICROS : 0;

@@ -193,6 +193,7 @@ public final class Decisions {
         }
         if (state == Decision.State.ENACTED) {
             motionEffect.effects().forEach(ChangeEffect::carryOut);
+            catalog.guests().endMotion();
         }
     }
 

@@ -27,7 +27,7 @@ import org.tallystick.ledger.roster.Roster;
  * Every placement that the governance log has made, as a tree. Checkpoints of that log state the tree's root, so the latest
  * one proves every topic to somebody who has not replayed the log. A leaf that has been stated never changes.
  */
-public final class Placements {
+public sealed class Placements permits ShownPlacements {
     /** What a recovery's checkpoint states, and those of all other partitions. */
     public static final Placements NONE = new Placements();
 

@@ -61,8 +61,8 @@ public final class RowStock {
     /** In each partition. A quorum that has lowered a topic's budget has the last word on it. */
     private int mostToAssign(Topic topic, AppId app, PublisherRules.Assigned before) {
         PublisherRules rules = catalog.publisherRules();
-        boolean mayPublish =
-                topic.access().of(Right.PUBLISH).includes(catalog.roster().memberName(app.member()), app.name());
+        boolean mayPublish = !app.isGuest()
+                && topic.access().of(Right.PUBLISH).includes(catalog.roster().memberName(app.member()), app.name());
         if (!catalog.has(LevelRule.ASSIGNED_ROWS)
                 || topic.isDeleted()
                 || !mayPublish

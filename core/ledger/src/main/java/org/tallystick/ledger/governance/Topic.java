@@ -56,7 +56,7 @@ public record Topic(
         return with(others, retention, access, isDeleted);
     }
 
-    Topic with(Access changed) {
+    public Topic with(Access changed) {
         return with(placements, retention, changed, isDeleted);
     }
 

@@ -21,6 +21,7 @@ public final class TopicCreationRules {
     private static final String REGISTERS = ".registers";
     private static final String BRIEF_REGISTERS = ".brief-registers";
 
+    private static final String GUESTS = ".guests.";
     private static final int REGISTER_PARTITIONS = 8;
     private static final Retention BRIEF_RETENTION =
             new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
@@ -39,6 +40,23 @@ public final class TopicCreationRules {
     /** The same for registers that are written often, and kept briefly. */
     public static String briefRegistersOf(String member) {
         return member + BRIEF_REGISTERS;
+    }
+
+    /** What stands for the member in both names. A guest reads what it saves, so it has two topics to itself. */
+    public static String registerHolderOf(String member, AppId app) {
+        return app.isGuest() ? member + GUESTS + app.name() : member;
+    }
+
+    /** The names of those two. */
+    static List<String> registersOfGuest(String member, String app) {
+        return List.of(registersOf(member + GUESTS + app), briefRegistersOf(member + GUESTS + app));
+    }
+
+    /** What creates one of them. Nothing else may have such a name. */
+    static ChangeEffect forGuestRegisters(String topic, String member, Catalog catalog) {
+        CreateTopic usual = forRegisters(topic, member);
+        return forOwner(
+                new CreateTopic(topic, 1, usual.retention(), false, 1, usual.accessFor(member)), member, null, catalog);
     }
 
     /** What creates either of the two on the terms that registers need. */
@@ -116,9 +134,19 @@ public final class TopicCreationRules {
                 + MotionEffect.of(List.of(), catalog).whoCanGrant() + " can raise");
     }
 
+    /** Why the member's limits leave no room for so many topics of one partition, or null. */
+    static @Nullable String objectionToMore(int topics, String owner, Catalog catalog) {
+        TopicTable.Holdings held = catalog.topicTable().heldBy(owner);
+        String excess = excess(Limit.TOPICS, held.topics() + topics, owner, catalog);
+        return excess != null ? excess : excessOfPartitions(held.partitions() + topics, owner, catalog);
+    }
+
     /** Why the app may make no partitions for its member, or null. */
     static @Nullable String objectionToCreator(AppId app, Catalog catalog) {
         String member = catalog.roster().memberName(app.member());
+        if (app.isGuest()) {
+            return "a guest makes no topics or partitions. Ask " + member;
+        }
         if (isRevoked(app, catalog)) {
             return "the app's credential has been revoked, and only " + member + " can issue another";
         }
@@ -174,6 +202,11 @@ public final class TopicCreationRules {
     }
 
     private static ChangeEffect forOwner(CreateTopic command, String owner, Catalog catalog) {
+        return forOwner(command, owner, reservationOf(command.name(), owner, catalog), catalog);
+    }
+
+    private static ChangeEffect forOwner(
+            CreateTopic command, String owner, @Nullable String reservation, Catalog catalog) {
         if (command.level() > catalog.level()) {
             return ChangeEffect.impossible(
                     "the exchange has yet to reach level " + command.level() + " of the formats");
@@ -185,7 +218,7 @@ public final class TopicCreationRules {
                             ? "a topic of that name has been deleted, and the name can never be used again"
                             : "a topic of that name exists");
         }
-        String reservation = reservationOf(command.name(), owner, catalog);
+
         if (reservation != null) {
             return ChangeEffect.impossible(reservation);
         }

@@ -58,7 +58,7 @@ final class TopicTable {
 
     private final Map<OwnerInGroup, Integer> partitionsByOwner = new HashMap<>();
     private final Map<String, Holdings> holdings = new HashMap<>();
-    final Placements placements = new Placements();
+    final Placements placements;
     /** Deleted ones included. */
     private int[] partitionsByGroup = {};
 
@@ -66,6 +66,25 @@ final class TopicTable {
     private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
     private int recovery;
     private int placedCount;
+
+    TopicTable() {
+        this(new Placements());
+    }
+
+    TopicTable(Placements placements) {
+        this.placements = placements;
+    }
+
+    /** For a {@link GuestExcerpt}. */
+    void show(List<Topic> topics, int lastRecovery) {
+        recovery = lastRecovery;
+        for (Topic topic : topics) {
+            byName.put(topic.name(), new TopicHistory(topic));
+            topic.placements()
+                    .forEach(placement -> byFirstPartition.put(
+                            placement.firstPartition(), new Run(placement, topic.createdAtHeight())));
+        }
+    }
 
     int recovery() {
         return recovery;
@@ -105,6 +124,10 @@ final class TopicTable {
                 enter(new Run(moved, run.createdAtHeight), height);
             }
         }
+    }
+
+    boolean hasUnplaced() {
+        return !unplaced.isEmpty();
     }
 
     /** Whether a checkpoint has made its partition IDs final. */

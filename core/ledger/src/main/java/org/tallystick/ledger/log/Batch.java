@@ -67,6 +67,9 @@ public final class Batch implements Encodable, BatchOutline {
         slices = contents.slices;
         for (int i = 0; i < slices.size(); i++) {
             require(slices.get(i).partition() == header.partition(), "a batch holds another partition's slice");
+            require(
+                    !slices.get(i).isOfAGuest() || LevelRule.GUESTS.holdsAt(header.level()),
+                    "a batch's level has no guests");
         }
         require(contents.sizeBytes <= Limits.MAX_BATCH_BYTES - BatchHeader.BYTES, "a batch is too large");
         require(

@@ -55,6 +55,9 @@ public enum LevelRule {
     /** A node signs its word on how far a topic has come, if its connection is of this level. */
     TOPIC_ENDS(FormatLevel.FOURTH),
 
+    /** A credential can be a guest's, and a member can grant its guests rights. */
+    GUESTS(FormatLevel.FOURTH),
+
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
 

@@ -43,7 +43,6 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     private static final @Nullable PublisherId[] RECENT = new PublisherId[1 << 16];
 
     private static final long MIXER = 0x9e3779b97f4a7c15L;
-    private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 2 * Long.BYTES;
 
     private static final PublicKeys NO_KEYS = new PublicKeys(
             new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES]));
@@ -134,11 +133,11 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     }
 
     /**
-     * Whether a batch with this time may hold a slice of it. It may expire however far ahead: a slice that was
+     * Whether a batch with this time may hold a slice of it, as neither it nor its app has expired. It may expire however far ahead: a slice that was
      * signed by a wrong clock cannot be cancelled, and all of its publisher's later ones would wait behind it (P8).
      */
     public boolean isValidAt(long timeMillis) {
-        return isValidAt(expiresAtMillis, timeMillis);
+        return isValidAt(expiresAtMillis, timeMillis) && !app.hasExpiredBy(timeMillis);
     }
 
     static boolean isValidAt(long expiresAtMillis, long timeMillis) {
@@ -173,7 +172,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public static PublisherId read(ByteReader in) {
         // The end of a key and the instance come just before the expiry, which is last.
-        int length = BYTES_BESIDE_NAME + in.peekU16(1);
+        int length = AppId.peekSizeBytes(in) + 2 * Long.BYTES;
         long mixed = in.peekI64(length - 3 * Long.BYTES) + in.peekI64(length - 2 * Long.BYTES);
         int slot = (int) ((mixed * MIXER) >>> 48);
         // Two places for each, or a few busy publishers would keep pushing each other out.

@@ -25,6 +25,7 @@ public final class Slice implements Encodable {
     private final int partition;
     private final int count;
     private final int sizeBytes;
+    private final boolean isOfAGuest;
     private final long session;
     private final long previousSession;
     private final long firstSequence;
@@ -83,6 +84,7 @@ public final class Slice implements Encodable {
         this.records = count == 1 && bytes.length == sizeBytes ? null : records;
 
         expiresAtMillis = publisher.expiresAtMillis();
+        isOfAGuest = publisher.app().isGuest();
         RowKey row = publisher.rowKey();
         rowName = row.name();
         rowSigner = row.signer();
@@ -188,7 +190,11 @@ public final class Slice implements Encodable {
 
     /** See {@link PublisherId#isValidAt}. */
     public boolean isValidAt(long timeMillis) {
-        return PublisherId.isValidAt(expiresAtMillis, timeMillis);
+        return isOfAGuest ? publisher.isValidAt(timeMillis) : PublisherId.isValidAt(expiresAtMillis, timeMillis);
+    }
+
+    public boolean isOfAGuest() {
+        return isOfAGuest;
     }
 
     public Authorship authorship() {

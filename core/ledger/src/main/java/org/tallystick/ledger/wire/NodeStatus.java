@@ -56,6 +56,24 @@ public record NodeStatus(
         return counters.containsKey(STEPPED_DOWN);
     }
 
+    /** Without the views and the counts, which tell of the members' traffic. */
+    public NodeStatus forAGuest() {
+        return new NodeStatus(
+                standing,
+                partitions,
+                abstaining,
+                changingView,
+                voters,
+                longestWaitMillis,
+                leaderChanges,
+                0,
+                governanceHeight,
+                alive,
+                ledBy,
+                Map.of(),
+                Map.of());
+    }
+
     static NodeStatus read(ByteReader in) {
         return new NodeStatus(
                 in.oneOf(Standing.values()),

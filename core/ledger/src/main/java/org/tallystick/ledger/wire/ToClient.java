@@ -1,6 +1,8 @@
 package org.tallystick.ledger.wire;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -11,6 +13,7 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.GrowTopic;
+import org.tallystick.ledger.governance.GuestExcerpt;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -408,6 +411,51 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /**
+     * @param height how much of the governance log it rests on
+     * @param stating a checkpoint of that log. Null if there are no topics
+     * @param paths to its root, one for each placement of each topic, in their order
+     */
+    record Excerpt(
+            long id,
+            long height,
+            GuestExcerpt excerpt,
+            @Nullable CertifiedCheckpoint stating,
+            List<InclusionProof> paths,
+            boolean possiblyStale)
+            implements Answer {
+        public Excerpt {
+            MalformedException.require(
+                    paths.size()
+                                    == excerpt.topics().stream()
+                                            .mapToInt(
+                                                    topic -> topic.placements().size())
+                                            .sum()
+                            && (stating == null) == paths.isEmpty(),
+                    "an excerpt needs one path for each placement");
+        }
+
+        public List<PlacementProof> proofs() {
+            List<Placement> all = excerpt.topics().stream()
+                    .flatMap(topic -> topic.placements().stream())
+                    .toList();
+            return IntStream.range(0, all.size())
+                    .mapToObj(i -> new PlacementProof(all.get(i), paths.get(i), Objects.requireNonNull(stating)))
+                    .toList();
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(44)
+                    .i64(id)
+                    .i64(height)
+                    .put(excerpt)
+                    .optional(stating)
+                    .list(paths)
+                    .bool(possiblyStale);
+        }
+    }
+
     /** @param wrapped the key of that step, for the app's own agreement key */
     record HandedKey(long id, int step, byte[] wrapped) implements Answer {
         @Override
@@ -469,6 +517,14 @@ public sealed interface ToClient extends Encodable {
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
             case 42 -> new Grown(in.i64());
             case 43 -> new Ends(in.i64(), TopicEnds.read(in));
+            case 44 ->
+                new Excerpt(
+                        in.i64(),
+                        in.u64(),
+                        GuestExcerpt.read(in),
+                        in.optional(CertifiedCheckpoint::read),
+                        in.list(GuestExcerpt.MAX_TOPICS * GrowTopic.MAX_PLACEMENTS, InclusionProof::read),
+                        in.bool());
             case 50 -> new HandedKey(in.i64(), in.u16(), in.raw(KeyGrant.WRAPPED_BYTES));
             case 51 -> new WrittenGrant(in.i64(), in.optional(KeyGrant::read));
             case 52 -> new KeyRefused(in.i64(), in.oneOf(KeyRefusal.values()));

@@ -306,6 +306,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** A guest asks what the governance log says to it. Answered by {@link ToClient.Excerpt}. No node below level 4 lets a guest connect. */
+    record ExcerptQuery(long id) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(44).i64(id);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
@@ -332,6 +340,7 @@ public sealed interface ToNode extends Encodable {
             case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
             case 42 -> new GrowthQuery(in.i64(), in.string(Names.MAX_LENGTH), in.u32());
             case 43 -> new EndsQuery(in.i64(), in.string(Names.MAX_LENGTH), Digest.read(in));
+            case 44 -> new ExcerptQuery(in.i64());
             case 50 -> new KeyQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), TopicKeyId.read(in));
             case 51 -> new GrantQuery(in.i64(), Credential.read(in), KeyPass.read(in), in.u32(), AppSet.read(in));
             default -> throw new MalformedException("unknown kind of client request");

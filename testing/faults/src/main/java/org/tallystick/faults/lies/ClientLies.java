@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.GuestExcerpt;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.MemberRows;
 import org.tallystick.ledger.log.Slice;
@@ -203,6 +204,15 @@ final class ClientLies extends LieFamily {
             case ToClient.Fetched(long id, int partition, var range)
             when range != null -> new ToClient.Fetched(id, partition, omits ? null : forger.forge(range));
             case ToClient.Trimmed(long id, var proof) -> new ToClient.Trimmed(id, trims.forge(proof));
+            // All liars tell the same one, so that their answers add up.
+            case ToClient.Excerpt shown ->
+                new ToClient.Excerpt(
+                        shown.id(),
+                        1L << 40,
+                        new GuestExcerpt(!omits, 0, 0, List.of(), List.of(), List.of()),
+                        null,
+                        List.of(),
+                        false);
             case ToClient.LatestCheckpoint latest
             when latest.proof() != null ->
                 new ToClient.LatestCheckpoint(

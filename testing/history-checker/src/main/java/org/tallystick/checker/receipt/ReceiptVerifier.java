@@ -74,9 +74,13 @@ public final class ReceiptVerifier {
 
         int sliceStart = in.position();
         int member = in.u8();
-        String app = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
+        int nameLength = in.u16(); // its top bit marks a guest
+        String app = new String(in.raw(nameLength & 0x7fff), StandardCharsets.UTF_8);
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
+        require(
+                nameLength < 0x8000 || (in.u64() > 0 && !app.equals("authority")),
+                "a guest must expire, and cannot carry votes");
         byte[] appId = in.since(sliceStart);
         boolean isRenewable = in.u63() >>> 62 != 0;
         boolean idExpires = in.u64() > 1;

@@ -30,6 +30,7 @@ public final class RightsAudit {
     private final MessageRecord messageRecord;
     private final Roster founding;
     private Catalog catalog;
+    private final GuestsAudit guests;
     /** By member: since when its disk has held each governance height, from height 1 on. */
     private final List<List<Long>> heldSinceMillis = new ArrayList<>();
 
@@ -38,10 +39,15 @@ public final class RightsAudit {
         this.honestMembers = honestMembers;
         this.messageRecord = messageRecord;
         founding = roster;
+        guests = new GuestsAudit(world, this::latest);
         catalog = new Catalog(roster);
         while (heldSinceMillis.size() < SimulatedMembers.MOST) {
             heldSinceMillis.add(new ArrayList<>());
         }
+    }
+
+    public GuestsAudit guests() {
+        return guests;
     }
 
     void onDecisionsLost() {
@@ -69,6 +75,9 @@ public final class RightsAudit {
             SliceHeader header = slice.header();
             Invariant.ONLY_ALLOWED_PUBLISHERS.require(
                     !forbids(header, named), () -> TraceFormat.slice(header) + " is logged under height " + named);
+            Invariant.ONLY_ALLOWED_PUBLISHERS.require(
+                    !hasExpired(header, batch.timeMillis()),
+                    () -> TraceFormat.slice(header) + " is logged after its guest has expired");
             long lostAt = latest().head().height();
             if (forbids(header, lostAt)) {
                 while (forbids(header, lostAt - 1)) {
@@ -109,7 +118,12 @@ public final class RightsAudit {
     }
 
     public boolean forbidsNow(SliceHeader slice) {
-        return forbids(slice, latest().head().height());
+        return forbids(slice, latest().head().height()) || hasExpired(slice, world.trueDateMillis());
+    }
+
+    private static boolean hasExpired(SliceHeader slice, long timeMillis) {
+        AppId app = slice.publisher().app();
+        return app.isGuest() && app.guestUntilMillis() <= timeMillis;
     }
 
     /** A client may be told that it is not allowed only if that has been so. */
@@ -126,6 +140,9 @@ public final class RightsAudit {
 
     private boolean forbids(AppId app, int partition, long height) {
         String member = latest().roster().memberName(app.member());
+        if (app.isGuest()) {
+            return catalog.revocations().heightOf(member, app) <= height || !guests.mayPublish(app, partition, height);
+        }
         List<String> allowed = catalog.historyOf(partition)
                 .map(topic -> topic.at(height).access().publishers().entries())
                 .orElse(List.of("*"));

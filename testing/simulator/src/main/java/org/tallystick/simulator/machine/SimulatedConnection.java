@@ -209,6 +209,9 @@ public final class SimulatedConnection implements Connection {
             Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
                     standing != Standing.CATCHING_UP || !speaksOfTheLog(honest),
                     () -> machine + " sent " + TraceFormat.answer(honest) + " while catching up");
+            if (app.isGuest()) {
+                context.checker().rights().guests().onTold(app, honest);
+            }
             if (honest instanceof ToClient.Deliver(CertifiedRange range)
                     && range.certificate().anchor() != null) {
                 world.coverage().count(Milestone.ANCHOR_SERVED);

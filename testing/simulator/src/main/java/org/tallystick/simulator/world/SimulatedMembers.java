@@ -183,6 +183,9 @@ public final class SimulatedMembers {
     /** With a pass, or for some names with its member's secret. That wrapping is not seeded, but is never sent. */
     public TopicKeyring keyringOf(App app) {
         AppId id = app.credential.app();
+        if (id.isGuest()) {
+            return TopicKeyring.EMPTY;
+        }
         List<SigningKey> authority = List.of(authority(id.member()));
         boolean isOfAnEarlierRelease = id.name().hashCode() % 4 == 0;
         return (isOfAnEarlierRelease
@@ -197,8 +200,12 @@ public final class SimulatedMembers {
 
     /** @param known a roster that has the member */
     public App app(Roster known, int member, String name) {
+        return app(known, member, name, AppId.NO_GUEST);
+    }
+
+    public App app(Roster known, int member, String name, long guestUntilMillis) {
         var keys = PrivateKeys.generate(new Dice(31L * name.hashCode() + member));
-        var app = new AppId(member, name, keys.publicKeys());
+        var app = new AppId(member, name, keys.publicKeys(), guestUntilMillis);
         return new App(Credential.issue(known, authority(member), app), keys);
     }
 }

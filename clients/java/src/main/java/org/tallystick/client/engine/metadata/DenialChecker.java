@@ -15,6 +15,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GovernanceShares;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.Right;
@@ -119,6 +120,14 @@ public final class DenialChecker {
         Topic topic = catalog.topicOf(question.partition()).orElse(null);
         Right right = question.right();
         PublisherId publisher = question.publisher();
+        if (app.isGuest()
+                && (topic == null || (right != null && !topic.access().of(right).includes(member, app.name())))) {
+            return new ClientException(
+                    Failure.FORBIDDEN,
+                    "The guest " + member + "/" + app.name() + " may not " + (right == null ? "use" : right.verb())
+                            + (topic == null ? " this topic any longer" : " the topic '" + topic.name() + "'") + ". "
+                            + GuestRights.howToGet(member));
+        }
         if (right == null) {
             return topic == null ? lost(question.partition()) : null;
         }

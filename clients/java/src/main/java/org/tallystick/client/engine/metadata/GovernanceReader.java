@@ -110,6 +110,9 @@ public final class GovernanceReader implements RouteUser {
     private final Scheduler.Alarm check;
     private final Scheduler.Alarm forget;
     private final GovernanceHedge hedge;
+    /** Null unless the app is a guest. It then does all the work. */
+    private final @Nullable ExcerptReader excerpts;
+
     private GovernanceLog log;
     /** The ranges that the catalog was made from, once somebody has asked for them. */
     private @Nullable List<CertifiedRange> history;
@@ -150,6 +153,7 @@ public final class GovernanceReader implements RouteUser {
         this.check = scheduler.alarm(this::advance);
         this.forget = scheduler.alarm(this::forget);
         this.hedge = new GovernanceHedge(scheduler, route, this);
+        this.excerpts = app.isGuest() ? new ExcerptReader(scheduler, trusted, app, route, this::revocation) : null;
     }
 
     /** Reads all that the log holds, within the time that a request may take. */
@@ -211,6 +215,10 @@ public final class GovernanceReader implements RouteUser {
             Outcome outcome,
             @Nullable Consumer<Catalog> ifUnconfirmed,
             Consumer<ClientException> onFailure) {
+        if (excerpts != null) {
+            excerpts.await(goal, assurance, deadlineMicros, outcome, onFailure);
+            return;
+        }
         var wait = new Wait(goal, assurance, deadlineMicros, outcome, onFailure);
         wait.shortcut = shortcut;
         wait.ifUnconfirmed = ifUnconfirmed;
@@ -418,19 +426,23 @@ public final class GovernanceReader implements RouteUser {
             return true;
         }
         if (scheduler.now() >= wait.deadlineMicros) {
-            var error = new ClientException(
-                    Failure.UNAVAILABLE,
-                    "Too few members answered in time to tell what the governance log holds, such as which topics exist. "
-                            + route.adviceWithoutAQuorum());
+            ClientException error = tooFewAnswered(route);
             scheduler.later(() -> wait.onFailure.accept(error));
             return true;
         }
         return false;
     }
 
+    static ClientException tooFewAnswered(Route route) {
+        return new ClientException(
+                Failure.UNAVAILABLE,
+                "Too few members answered in time to tell what the governance log holds, such as which topics exist. "
+                        + route.adviceWithoutAQuorum());
+    }
+
     /** Whether a member has since added to the log, or has had nothing to add. */
     boolean hasReadSince(long micros) {
-        return caughtUpAtMicros >= micros || grewAtMicros > micros;
+        return excerpts != null ? excerpts.hasReadSince(micros) : caughtUpAtMicros >= micros || grewAtMicros > micros;
     }
 
     private boolean isGrowing() {
@@ -549,6 +561,9 @@ public final class GovernanceReader implements RouteUser {
     }
 
     void failAll(ClientException error) {
+        if (excerpts != null) {
+            excerpts.failAll(error);
+        }
         waits.forEach(wait -> scheduler.later(() -> wait.onFailure.accept(error)));
         waits.clear();
         advance.request();
@@ -674,6 +689,6 @@ public final class GovernanceReader implements RouteUser {
 
     /** As far as it has read. It must not be kept. */
     public Catalog catalog() {
-        return log.catalog();
+        return excerpts != null ? excerpts.catalog() : log.catalog();
     }
 }

@@ -29,6 +29,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
@@ -766,6 +767,13 @@ public final class TopicDirectory {
     }
 
     private ClientException missing(String name, Catalog catalog) {
+        if (app.isGuest()) {
+            String member = trusted.memberName(app.member());
+            return new ClientException(
+                    Failure.NO_SUCH_TOPIC,
+                    "There is no topic '" + name + "' that the guest " + member + "/" + app.name() + " may use. "
+                            + GuestRights.howToGet(member));
+        }
         Topic deleted = catalog.everCreated(name).orElse(null);
         if (deleted != null) {
             return new ClientException(Failure.NO_SUCH_TOPIC, DenialChecker.deleted(deleted));

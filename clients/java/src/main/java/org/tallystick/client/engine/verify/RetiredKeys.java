@@ -53,6 +53,8 @@ public final class RetiredKeys {
         } else if (message instanceof ToClient.Placed placed) {
             return !placed.proofs().isEmpty()
                     && vouchFor(placed.proofs().get(0).checkpoint().batch());
+        } else if (message instanceof ToClient.Excerpt shown) {
+            return shown.stating() != null && vouchFor(shown.stating().batch());
         } else if (message instanceof ToClient.RecoveryProof shown) {
             SignedRecovery recovery = shown.proof();
             return recovery != null

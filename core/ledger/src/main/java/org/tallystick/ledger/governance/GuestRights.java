@@ -1,0 +1,216 @@
+package org.tallystick.ledger.governance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Names;
+
+/**
+ * What guests may do, at each height of the governance log. A grant counts only while the guest's member has that right itself, and in another
+ * member's topic only while its owner allows guests. The catalog's thread adds to it, and any thread may call {@link #allows}, {@link #topicsOf} and
+ * {@link #revocationsOf}.
+ */
+public final class GuestRights {
+    /** It bounds the work of a {@link GuestExcerpt} (P9). */
+    public static final int MAX_TOPICS_OF_A_GUEST = 256;
+
+    /** Off until its first height. */
+    private static final class Switch {
+        private final NavigableMap<Long, Boolean> since = new ConcurrentSkipListMap<>();
+
+        static boolean isOn(@Nullable Switch one, long height) {
+            Map.Entry<Long, Boolean> last = one == null ? null : one.since.floorEntry(height);
+            return last != null && last.getValue();
+        }
+    }
+
+    private record Grants(Switch publishing, Switch reading) {
+        Switch of(Right right) {
+            return right == Right.PUBLISH ? publishing : reading;
+        }
+
+        boolean areAnyAt(long height) {
+            return Switch.isOn(publishing, height) || Switch.isOn(reading, height);
+        }
+    }
+
+    /** @param sinceHeight that of its first grant */
+    private record Guest(
+            String member, String app, long sinceHeight, List<String> registers, Map<String, Grants> byTopic) {
+        Stream<String> grantedAt(long height) {
+            return byTopic.entrySet().stream()
+                    .filter(entry -> entry.getValue().areAnyAt(height))
+                    .map(Map.Entry::getKey);
+        }
+    }
+
+    private final Catalog catalog;
+
+    // All are keyed by text, which a hash table bears even if a liar makes it collide.
+    private final Map<String, Guest> byName = new ConcurrentHashMap<>();
+    private final Map<String, Switch> allowedByTopic = new ConcurrentHashMap<>();
+    private final Map<String, Queue<GuestExcerpt.Revocation>> revocationsByName = new ConcurrentHashMap<>();
+
+    /** Those to which the motion that is being enacted grants something. */
+    private final List<Guest> justGranted = new ArrayList<>(0);
+
+    GuestRights(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Advice for a guest that lacks a right. */
+    public static String howToGet(String member) {
+        return "Only " + member + " can grant that, with `tally grant`.";
+    }
+
+    private static String nameOf(String member, String app) {
+        return member + "/" + app;
+    }
+
+    /** Whether the guest had the right at that height, if it was neither revoked nor expired. */
+    public boolean allows(String member, String app, TopicHistory history, Right right, long height) {
+        Guest guest = byName.get(nameOf(member, app));
+        Topic topic = history.at(height);
+        if (guest == null
+                || guest.sinceHeight > height
+                || !topic.access().of(right).includesAnAppOf(member)) {
+            return false;
+        }
+        Grants grants = guest.byTopic.get(topic.name());
+        return guest.registers.contains(topic.name())
+                ? topic.owner().equals(member)
+                : grants != null && Switch.isOn(grants.of(right), height) && admitsGuestsOf(member, topic, height);
+    }
+
+    /** The topics of which {@link #allows} may be true, sorted. */
+    public List<String> topicsOf(String member, String app, long height) {
+        Guest guest = byName.get(nameOf(member, app));
+        return guest == null || guest.sinceHeight > height
+                ? List.of()
+                : Stream.concat(guest.registers.stream(), guest.grantedAt(height))
+                        .sorted()
+                        .toList();
+    }
+
+    public List<GuestExcerpt.Revocation> revocationsOf(String member, String app, long height) {
+        Queue<GuestExcerpt.Revocation> all = revocationsByName.get(nameOf(member, app));
+        return all == null
+                ? List.of()
+                : all.stream().filter(one -> one.height() <= height).toList();
+    }
+
+    /** All that is granted now, whether or not it counts. */
+    public Stream<SetGuestRight> grants() {
+        return new TreeMap<>(byName)
+                .values().stream()
+                        .flatMap(guest -> guest.grantedAt(Long.MAX_VALUE)
+                                .sorted()
+                                .flatMap(topic -> Stream.of(Right.values())
+                                        .filter(right -> isGranted(guest.member, guest.app, topic, right))
+                                        .map(right -> new SetGuestRight(guest.member, guest.app, topic, right, true))));
+    }
+
+    /** Whether its owner allowed other members' guests there. */
+    public boolean areAllowedIn(String topic, long height) {
+        return Switch.isOn(allowedByTopic.get(topic), height);
+    }
+
+    boolean admitsGuestsOf(String member, Topic topic, long height) {
+        return topic.owner().equals(member) || areAllowedIn(topic.name(), height);
+    }
+
+    boolean isGranted(String member, String app, String topic, Right right) {
+        Guest guest = byName.get(nameOf(member, app));
+        Grants grants = guest == null ? null : guest.byTopic.get(topic);
+        return grants != null && Switch.isOn(grants.of(right), Long.MAX_VALUE);
+    }
+
+    /** Why the guest cannot have one more topic, or its member not the two for the guest's registers. Null if there is room. */
+    @Nullable
+    String objectionToRoomFor(SetGuestRight grant) {
+        Guest guest = byName.get(nameOf(grant.member(), grant.app()));
+        // The changes of one motion are judged apart, so this leaves room for all of them.
+        int most = MAX_TOPICS_OF_A_GUEST - Motion.MAX_CHANGES;
+        if (guest != null
+                && guest.grantedAt(Long.MAX_VALUE)
+                                .filter(topic -> !topic.equals(grant.topic()))
+                                .count()
+                        >= most) {
+            return "the guest has rights in " + most + " topics already";
+        }
+        List<String> missing = missingAmong(TopicCreationRules.registersOfGuest(grant.member(), grant.app()));
+        if (!missing.stream().allMatch(Names::isValid)) {
+            return "the guest's name is too long to be part of a topic's";
+        }
+        String excess =
+                missing.isEmpty() ? null : TopicCreationRules.objectionToMore(missing.size(), grant.member(), catalog);
+        return excess == null ? null : "a guest takes two topics for its saved positions, and " + excess;
+    }
+
+    private List<String> missingAmong(List<String> topics) {
+        return topics.stream()
+                .filter(topic -> catalog.everCreated(topic).isEmpty())
+                .toList();
+    }
+
+    void set(SetGuestRight change) {
+        long height = catalog.head().height();
+        Guest guest = byName.computeIfAbsent(
+                nameOf(change.member(), change.app()),
+                any -> new Guest(
+                        change.member(),
+                        change.app(),
+                        height,
+                        TopicCreationRules.registersOfGuest(change.member(), change.app()),
+                        new ConcurrentHashMap<>()));
+        guest.byTopic
+                .computeIfAbsent(change.topic(), any -> new Grants(new Switch(), new Switch()))
+                .of(change.right())
+                .since
+                .put(height, change.isGranted());
+        if (change.isGranted()) {
+            justGranted.add(guest);
+        }
+        catalog.revise();
+    }
+
+    void set(AllowGuests change) {
+        allowedByTopic
+                .computeIfAbsent(change.topic(), any -> new Switch())
+                .since
+                .put(catalog.head().height(), change.areAllowed());
+        catalog.revise();
+    }
+
+    void add(GuestExcerpt.Revocation revocation) {
+        revocationsByName
+                .computeIfAbsent(
+                        nameOf(revocation.revoke().member(), revocation.revoke().app()),
+                        any -> new ConcurrentLinkedQueue<>())
+                .add(revocation);
+    }
+
+    /**
+     * Creates the topics for new guests' registers. Only now, because another change of the motion may have been given the next partition IDs.
+     * If that has taken the last room, the guest's next grant makes up for it.
+     */
+    void endMotion() {
+        for (Guest guest : justGranted) {
+            for (String topic : missingAmong(guest.registers)) {
+                ChangeEffect creation = TopicCreationRules.forGuestRegisters(topic, guest.member, catalog);
+                if (creation.ownAffairOf() != null) {
+                    creation.carryOut();
+                }
+            }
+        }
+        justGranted.clear();
+    }
+}
