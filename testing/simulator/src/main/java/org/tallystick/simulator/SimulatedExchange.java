@@ -305,7 +305,7 @@ public final class SimulatedExchange {
 
     /** Proposes the changes, gathers the approvals that they need, and calls back once they have taken effect. */
     public void enact(int proposer, List<Change> changes, Runnable whenEnacted) {
-        changes.forEach(context.checker().rights().guests()::onProposed);
+        groups.forEach(group -> changes.forEach(group.context.checker().rights().guests()::onProposed));
         GovernanceApp.enact(context, proposer, changes, whenEnacted);
     }
 

@@ -5,7 +5,6 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Enactment;
-import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -56,16 +55,10 @@ public final class PublishRights {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
-        if (catalog.publisherRules().endedAt(slice.publisher()) <= height) {
-            return false;
-        }
-        if (app.isGuest()) {
-            // The governance log has no topic, so no guest writes there.
-            return catalog.historyOf(slice.partition())
-                    .filter(topic -> catalog.guests().allows(member, app.name(), topic, Right.PUBLISH, height))
-                    .isPresent();
-        }
-        return restricted == null || restricted.at(height).access().publishers().includes(member, app.name());
+        boolean isListed = restricted == null
+                || restricted.at(height).access().publishers().includes(member, app.name());
+        return catalog.publisherRules().endedAt(slice.publisher()) > height
+                && (app.isGuest() ? catalog.guests().mayLog(slice, member, height) : isListed);
     }
 
     private boolean isUnrestricted(@Nullable TopicHistory restricted) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,7 +52,9 @@ import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** Member 0 owns the topic, members 1 and 2 read it, and member 3 does not. The scripted nodes serve anybody, as liars would. */
@@ -118,23 +121,39 @@ class EncryptedTopicTest {
     }
 
     @Test
-    void aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn() {
+    void aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn() throws InvalidProofException {
         var revocation =
                 new Motion(1, 1, exchange.wallMillis() + 60_000, "", List.of(new Revoke("member-1", "stolen", null)));
-        var thief = new KeyHolder(exchange.appOf(1, "stolen").identity);
+        ScriptedExchange.App stolen = exchange.appOf(1, "stolen");
+        var thief = new KeyHolder(stolen.identity);
+        SealedRecord earlier =
+                SealedRecord.decode(ByteBuffer.wrap(send("earlier").record()));
+        askForTheKey(thief, stolen);
         exchange.write(
                 Catalog.GOVERNANCE_PARTITION,
                 List.of(exchange.log.open(revocation).encode()));
-        setReaders(ALL_THREE);
         exchange.runFor(120_000);
 
         SealedRecord later = SealedRecord.decode(ByteBuffer.wrap(send("later").record()));
+        askForTheKey(thief, stolen);
 
-        assertThat(read(2, 1).texts()).containsExactly("later");
+        assertThat(read(2, 2).texts()).containsExactly("earlier", "later");
         Catalog catalog = exchange.log.catalog;
-        assertThat(new TopicKeys(catalog.topic(TOPIC).orElseThrow(), catalog, thief).lacksKeyOf(later))
-                .as("the thief lacks the key")
-                .isTrue();
+        var stolenKeys = new TopicKeys(catalog.topic(TOPIC).orElseThrow(), catalog, thief);
+        assertThat(Stream.of(earlier, later).filter(stolenKeys::lacksKeyOf)).containsExactly(later);
+    }
+
+    /** Of every member, with a client that heeds no revocation. */
+    private void askForTheKey(KeyHolder holder, ScriptedExchange.App app) throws InvalidProofException {
+        Topic topic = exchange.log.catalog.topic(TOPIC).orElseThrow();
+        KeyGrant.Terms grant =
+                exchange.log.catalog.keys().grantsOf(topic).get(0).terms();
+        for (ScriptedNode node : exchange.nodes) {
+            if (node.answerWithSecret(app.identity.credential().app(), (ToNode.KeyRequest) holder.askForKey(0, grant))
+                    instanceof ToClient.HandedKey handed) {
+                holder.take(handed, grant, topic);
+            }
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Names;
 
 /**
@@ -88,6 +89,13 @@ public final class GuestRights {
         return guest.registers.contains(topic.name())
                 ? topic.owner().equals(member)
                 : grants != null && Switch.isOn(grants.of(right), height) && admitsGuestsOf(member, topic, height);
+    }
+
+    /** The same for a guest's slice. The governance log has no topic, so no guest writes there. */
+    public boolean mayLog(Slice slice, String member, long height) {
+        return catalog.historyOf(slice.partition())
+                .filter(topic -> allows(member, slice.publisher().app().name(), topic, Right.PUBLISH, height))
+                .isPresent();
     }
 
     /** The topics of which {@link #allows} may be true, sorted. */

@@ -38,9 +38,11 @@ import org.tallystick.client.model.Start;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.JsonFile;
+import org.tallystick.config.KeyFile;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -121,6 +123,7 @@ class MirrorTest {
 
                 voidCredentialsOf(files, 1);
                 Wait.until("the change of the roster held", () -> isRefusedAsVoid(rival));
+                assertGuestsNeedAGrantAndExpire(files);
                 assertReadsAll(reader);
                 assertThat(failures).isEmpty();
 
@@ -143,6 +146,19 @@ class MirrorTest {
             assertReadsAll(files.issue(0, "later").withMirrors(List.of(name)));
             assertThat(failures).singleElement().asString().contains("cannot connect");
         }
+    }
+
+    private void assertGuestsNeedAGrantAndExpire(ExchangeFolder files) {
+        SigningKey authority = KeyFile.readAuthority(files.authorityFile(0));
+        ClientProfile guest = ClientProfile.issueToGuest(files.roster(), 0, authority, "guest", 1L << 50);
+        var forbidden = new ToClient.Failed(7, 1, QueryError.FORBIDDEN);
+        assertThat(answerTo(guest)).isEqualTo(forbidden);
+        tally("grant customs/guest --read trade --profile mirror.profile --authority " + files.authorityFile(0))
+                .finish()
+                .succeeded();
+        Wait.until("the grant held", () -> answerTo(guest) instanceof ToClient.Fetched);
+        assertThat(answerTo(ClientProfile.issueToGuest(files.roster(), 0, authority, "guest", 1)))
+                .isEqualTo(forbidden);
     }
 
     private void voidCredentialsOf(ExchangeFolder files, int member) {

@@ -24,6 +24,7 @@ import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Records;
@@ -53,6 +54,8 @@ class FormatHashesTest {
             lines.add(line(format.getName().substring(format.getPackageName().length() + 1), out.toArray()));
         }
         lines.add(line("Content", new SeededValues(1).of(Content.class).encode(Compression.NONE)));
+        lines.add(line(
+                "AppId-of-a-guest", new AppId(1, "guest", new SeededValues(1).of(PublicKeys.class), 2).encode()));
         lines.addAll(linesOfFiles());
 
         if (System.getProperty("formats.write") != null) {

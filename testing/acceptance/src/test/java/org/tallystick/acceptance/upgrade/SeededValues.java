@@ -25,24 +25,33 @@ import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.GuestExcerpt;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.SetCreators;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.proof.Votes;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -84,6 +93,32 @@ final class SeededValues {
             case "Digest" -> Digest.of(bytes(Digest.BYTES));
             case "VerifyingKey" -> new VerifyingKey(bytes(32));
             case "AgreementKey" -> new AgreementKey(bytes(32));
+            case "AppId" -> new AppId(of(Integer.class), of(String.class), of(PublicKeys.class));
+            case "GuestExcerpt" ->
+                new GuestExcerpt(
+                        of(Boolean.class),
+                        1,
+                        2,
+                        List.of(new Topic(
+                                "name",
+                                List.of(new Placement("name", 0, 1, 2, List.of(3))),
+                                4,
+                                Retention.DEFAULT,
+                                true,
+                                false,
+                                "owner",
+                                new Access(of(AppSet.class), AppSet.NOBODY),
+                                false)),
+                        List.of(of(GuestExcerpt.Revocation.class)),
+                        List.of(of(Charter.class)));
+            case "Excerpt" ->
+                new ToClient.Excerpt(
+                        1,
+                        2,
+                        of(GuestExcerpt.class),
+                        of(CertifiedCheckpoint.class),
+                        List.of(of(InclusionProof.class)),
+                        true);
             case "AppSet" -> AppSet.of(of(String.class), "member/app");
             case "LeafSet" -> LeafSet.of(of(BitSet.class), 16);
             case "Records" -> Records.of(List.of(bytes(3), bytes(5)));

@@ -15,6 +15,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.SliceHeader;
@@ -62,6 +63,9 @@ public final class TraceFormat {
                 "refused p" + refused.partition() + " #" + refused.firstSequence() + " " + refused.reason();
             case ToClient.Latest latest -> "latest " + (latest.proof() == null ? "none" : sliceProof(latest.proof()));
             case ToClient.Deliver deliver -> "deliver " + range(deliver.range());
+            case ToClient.Excerpt shown ->
+                "excerpt h" + shown.height() + " " + all(shown.excerpt().topics(), Topic::name)
+                        + (shown.excerpt().isExpired() ? " expired" : "") + (shown.possiblyStale() ? " stale" : "");
             case ToClient.Trimmed trimmed ->
                 "trimmed p" + trimmed.proof().partition() + " to h"
                         + trimmed.proof().checkpoint().start().height();

@@ -87,7 +87,7 @@ final class ExcerptReader {
         this.revocation = revocation;
         judge = new ProvenExcerpt(trusted, app.member());
         ask = scheduler.alarm(this::ask);
-        catalog = new Catalog(trusted.roster());
+        catalog = judge.beforeAnyAnswer();
     }
 
     Catalog catalog() {

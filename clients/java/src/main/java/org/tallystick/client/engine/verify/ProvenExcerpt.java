@@ -31,6 +31,10 @@ public final class ProvenExcerpt {
     /** @param isConfirmed whether a quorum has shown that it lacks no decision from before the question */
     public record Finding(Catalog catalog, boolean isConfirmed, boolean isExpired) {}
 
+    public Catalog beforeAnyAnswer() {
+        return new Catalog(trusted.roster());
+    }
+
     /** Call it for each answer as it comes. */
     public void verify(ToClient.Excerpt answer) throws InvalidProofException {
         for (PlacementProof proof : answer.proofs()) {
