@@ -106,6 +106,7 @@ Read these first.
 | [founding-without-a-trusted-party](founding-without-a-trusted-party.md) | Each member makes its own keys, and all compare one fingerprint. | Holds |
 | [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
+| [guests](guests.md) | A guest carries its expiry in its identity, has only what is granted, and gets an excerpt in place of the governance log. | Holds |
 | [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Amended by [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) |
 | [keys-from-the-readers-nodes](keys-from-the-readers-nodes.md) | Apps hold no lasting secret. The readers' nodes hand out a chain of keys, which each revocation moves on. | Amended by [handed-keys-under-attack](handed-keys-under-attack.md) |
 | [handed-keys-under-attack](handed-keys-under-attack.md) | A step counts from its batch's end, a waiting reader says why and reads on, and a publisher that may not read tries every step. | Holds |
