@@ -47,7 +47,7 @@ public final class PublishRights {
                         .isPresent()) {
             return false;
         }
-        if (isUnrestricted(restricted) && !slice.isOfAGuest()) {
+        if (restricted == null && catalog.revisedAtHeight() == 0 && !slice.isOfAGuest()) {
             return true;
         }
         AppId app = slice.publisher().app();
@@ -59,9 +59,5 @@ public final class PublishRights {
                 || restricted.at(height).access().publishers().includes(member, app.name());
         return catalog.publisherRules().endedAt(slice.publisher()) > height
                 && (app.isGuest() ? catalog.guests().mayLog(slice, member, height) : isListed);
-    }
-
-    private boolean isUnrestricted(@Nullable TopicHistory restricted) {
-        return restricted == null && catalog.revisedAtHeight() == 0;
     }
 }
