@@ -114,7 +114,7 @@ final class AuditCommand implements Callable<Integer> {
             List<Topic> wanted = findTopics(client);
             String member = client.roster().memberName(app.member());
             var logs = new ArrayList<AuditedLog>();
-            if (topics.isEmpty()) {
+            if (topics.isEmpty() && !app.isGuest()) {
                 IntStream.range(0, client.roster().groups().size())
                         .mapToObj(AuditedLog::governanceIn)
                         .forEach(logs::add);

@@ -6,12 +6,16 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.ProofFiles;
@@ -25,6 +29,9 @@ final class FileChecker {
     static final int NOT_CONCLUSIVE = 3;
 
     private static final int FILES_AT_ONCE = 512;
+
+    /** Each holds a file open, and its messages take their room on the disk until they are appended. */
+    private static final int PARTS_AT_ONCE = 64;
 
     private record Outcome(
             boolean isValid,
@@ -68,18 +75,15 @@ final class FileChecker {
 
     /** Returns the exit code. */
     int check(@Nullable MessageFile messages) {
-        if (messages != null) {
-            // A period says which of its exports' messages to write.
-            files.sort(Comparator.comparing(file -> !file.endsWith(PeriodFolder.PROOF_NAME)));
-        }
         double allBytes = Math.max(
                 1, files.stream().mapToLong(file -> file.toFile().length()).sum());
         try (var progress = new ProgressBar("Checking", () -> Math.min(1, checkedBytes.get() / allBytes))) {
-            for (int from = 0; from < files.size(); from += FILES_AT_ONCE) {
-                List<Path> some = files.subList(from, Math.min(files.size(), from + FILES_AT_ONCE));
-                List<Outcome> outcomes = (messages == null ? some.parallelStream() : some.stream())
-                        .map(file -> outcomeOf(file, messages))
-                        .toList();
+            for (List<Path> some : inRounds(messages != null)) {
+                List<Outcome> outcomes = messages == null
+                        ? some.parallelStream()
+                                .map(file -> outcomeOf(file, null))
+                                .toList()
+                        : outcomesOf(some, messages);
                 progress.makeWayFor(() -> outcomes.forEach(Outcome::print));
                 invalid += outcomes.stream().filter(outcome -> !outcome.isValid).count();
                 inconclusive += outcomes.stream()
@@ -99,6 +103,34 @@ final class FileChecker {
         }
         boolean isWhole = findings.stream().allMatch(finding -> finding.problem() == null);
         return invalid > 0 || !isWhole ? NOT_VALID : inconclusive > 0 ? NOT_CONCLUSIVE : 0;
+    }
+
+    /** A period says which of its exports' messages to write, so then all periods come in earlier rounds. */
+    private List<List<Path>> inRounds(boolean writesMessages) {
+        Map<Boolean, List<Path>> byIsFirst = files.stream()
+                .collect(Collectors.partitioningBy(file -> writesMessages && file.endsWith(PeriodFolder.PROOF_NAME)));
+        int size = writesMessages ? PARTS_AT_ONCE : FILES_AT_ONCE;
+        return Stream.of(true, false)
+                .flatMap(isFirst ->
+                        byIsFirst.getOrDefault(isFirst, List.of()).stream().gather(Gatherers.windowFixed(size)))
+                .toList();
+    }
+
+    private List<Outcome> outcomesOf(List<Path> some, MessageFile messages) {
+        List<MessageFile.Part> parts =
+                Stream.generate(messages::newPart).limit(some.size()).toList();
+        List<Outcome> outcomes = IntStream.range(0, some.size())
+                .parallel()
+                .mapToObj(i -> outcomeOf(some.get(i), parts.get(i)))
+                .toList();
+        try {
+            for (MessageFile.Part part : parts) {
+                messages.append(part);
+            }
+        } catch (IOException e) {
+            throw notWritten(e);
+        }
+        return outcomes;
     }
 
     private String lineOf(PeriodCoverage.Finding finding) {
@@ -126,7 +158,7 @@ final class FileChecker {
         return json.put("file", file.toString()).toString();
     }
 
-    private Outcome outcomeOf(Path file, @Nullable MessageFile messages) {
+    private Outcome outcomeOf(Path file, MessageFile.@Nullable Part messages) {
         try {
             FileVerdict verdict = verdictOn(file, messages);
             coverage.add(file, verdict);
@@ -153,7 +185,7 @@ final class FileChecker {
     }
 
     /** @throws MalformedException if the keys beside it are damaged */
-    private FileVerdict verdictOn(Path file, @Nullable MessageFile messages) throws IOException {
+    private FileVerdict verdictOn(Path file, MessageFile.@Nullable Part messages) throws IOException {
         Path keyFile = ExportKeys.besides(file);
         try (InputStream in = Files.newInputStream(file);
                 ExportKeys keys = Files.isRegularFile(keyFile) ? new ExportKeys(keyFile) : null) {
@@ -171,25 +203,28 @@ final class FileChecker {
     }
 
     /** A full disk ends the command, and is no flaw of the file that is being read. */
-    private static void write(ProvenMessage message, MessageFile messages) {
+    private static void write(ProvenMessage message, MessageFile.Part messages) {
         try {
             messages.add(message);
         } catch (IOException e) {
-            throw new CommandException(
-                    "The messages could not be written, so none are: " + CommandException.describe(e));
+            throw notWritten(e);
         }
+    }
+
+    private static CommandException notWritten(IOException e) {
+        return new CommandException("The messages could not be written, so none are: " + CommandException.describe(e));
     }
 
     /** Of one export. */
     private final class Reading implements ProofFiles.Listener {
         private final Path file;
         private final @Nullable ExportKeys keys;
-        private final @Nullable MessageFile messages;
+        private final MessageFile.@Nullable Part messages;
         private @Nullable LongPredicate isWanted;
         private @Nullable MalformedException wrongKey;
         private long counted;
 
-        Reading(Path file, @Nullable ExportKeys keys, @Nullable MessageFile messages) {
+        Reading(Path file, @Nullable ExportKeys keys, MessageFile.@Nullable Part messages) {
             this.file = file;
             this.keys = keys;
             this.messages = messages;

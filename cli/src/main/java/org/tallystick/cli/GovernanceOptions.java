@@ -86,16 +86,17 @@ final class GovernanceOptions {
         return rosterFile == null ? profile.read().roster() : RosterFile.readSigned(rosterFile);
     }
 
-    /** A member connects as its own courier, so it needs no app and no app can be in its way. */
     TallyClient connect() {
-        if (authorityFile == null) {
-            if (profile.read().credential().app().isGuest()) {
-                throw new CommandException(
-                        "That is in the governance log, which is closed to guests. `tally topic list` shows what this one may use.");
-            }
-            return profile.connect();
+        if (authorityFile == null && profile.read().credential().app().isGuest()) {
+            throw new CommandException(
+                    "That is in the governance log, which is closed to guests. `tally topic list` shows what this one may use.");
         }
-        return profile.connect(courierIn(roster()));
+        return connectEvenAsAGuest();
+    }
+
+    /** A member connects as its own courier, so it needs no app and no app can be in its way. */
+    TallyClient connectEvenAsAGuest() {
+        return authorityFile == null ? profile.connect() : profile.connect(courierIn(roster()));
     }
 
     /** It remembers the changes of the roster beside the key. */

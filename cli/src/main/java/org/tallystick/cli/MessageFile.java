@@ -2,14 +2,21 @@ package org.tallystick.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.offline.ProvenMessage;
 
 /** Proven messages as JSON lines or as CSV. */
@@ -36,10 +43,13 @@ final class MessageFile {
 
     private final OutputStream out;
     private final boolean isCsv;
+    private final Path folder;
     private long count;
     private long sealed;
 
-    MessageFile(OutputStream out, boolean isCsv) throws IOException {
+    /** @param folder where the parts wait */
+    MessageFile(OutputStream out, boolean isCsv, Path folder) throws IOException {
+        this.folder = folder;
         this.out = out;
         this.isCsv = isCsv;
         if (isCsv) {
@@ -56,22 +66,66 @@ final class MessageFile {
         return name.endsWith(".csv");
     }
 
-    void add(ProvenMessage message) throws IOException {
-        ObjectNode json = MessageLines.json(message);
-        if (isCsv) {
-            json.put(
-                    "publisher",
-                    message.member() + "/" + message.publisher().app().name());
-            String row = COLUMNS.stream()
-                    .map(column -> cell(column, json.path(column)))
-                    .collect(Collectors.joining(",", "", "\r\n"));
-            out.write(row.getBytes(StandardCharsets.UTF_8));
-        } else {
-            out.write(MessageLines.JSON.writeValueAsBytes(json));
-            out.write('\n');
+    Part newPart() {
+        return new Part();
+    }
+
+    /** Closes the part. */
+    void append(Part part) throws IOException {
+        try (part) {
+            if (part.spool != null) {
+                part.out().flush();
+                Channels.newInputStream(part.spool.position(0)).transferTo(out);
+            }
+            count += part.count;
+            sealed += part.sealed;
         }
-        count++;
-        sealed += message.isSealed() ? 1 : 0;
+    }
+
+    /** The messages of one file. They wait on the disk, so that files can be checked side by side and still come in order. */
+    final class Part implements Closeable {
+        private @Nullable FileChannel spool;
+        private @Nullable OutputStream buffered;
+        private long count;
+        private long sealed;
+
+        /** The spool has no name once it is open, so even a kill leaves nothing behind. */
+        private OutputStream out() throws IOException {
+            if (buffered == null) {
+                spool = FileChannel.open(
+                        Files.createTempFile(folder, ".part", null),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE);
+                buffered = new BufferedOutputStream(Channels.newOutputStream(spool), 1 << 16);
+            }
+            return buffered;
+        }
+
+        void add(ProvenMessage message) throws IOException {
+            ObjectNode json = MessageLines.json(message);
+            if (isCsv) {
+                json.put(
+                        "publisher",
+                        message.member() + "/" + message.publisher().app().name());
+                String row = COLUMNS.stream()
+                        .map(column -> cell(column, json.path(column)))
+                        .collect(Collectors.joining(",", "", "\r\n"));
+                out().write(row.getBytes(StandardCharsets.UTF_8));
+            } else {
+                out().write(MessageLines.JSON.writeValueAsBytes(json));
+                out().write('\n');
+            }
+            count++;
+            sealed += message.isSealed() ? 1 : 0;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (spool != null) {
+                spool.close();
+            }
+        }
     }
 
     /** Text that a spreadsheet might act on gets an apostrophe in front. So does text that begins with one, so taking one away is exact. */

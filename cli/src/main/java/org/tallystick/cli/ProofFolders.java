@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.config.AtomicFile;
 
 /** Finds the files that a path on the command line stands for. */
 final class ProofFolders {
@@ -60,7 +61,7 @@ final class ProofFolders {
 
     /** A topic's name may begin with a dot, and so may those of its receipts. */
     private static boolean mayBeAProof(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) {
+        if (!Files.isRegularFile(file) || AtomicFile.isDraft(file)) {
             return false;
         }
         try (InputStream in = Files.newInputStream(file)) {

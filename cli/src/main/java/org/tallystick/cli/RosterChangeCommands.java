@@ -142,7 +142,7 @@ final class RosterChangeCommands {
         @Override
         public void run() {
             RosterFile old = RosterFile.readDraft(file);
-            try (TallyClient client = governance.connect()) {
+            try (TallyClient client = governance.connectEvenAsAGuest()) {
                 long answers = askAll(client);
                 var foreign = new CommandException(
                         file + " was left alone: it is not the roster of the exchange that answered.");

@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -146,7 +147,7 @@ final class StatusTables {
                     status.partitions(),
                     node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
                     status.leaderChanges(),
-                    status.counters().getOrDefault("clients.connections", 0L),
+                    Objects.toString(status.counters().get("clients.connections"), "?"),
                     MaintenanceText.freeSpace(status),
                     MaintenanceText.scrub(status),
                     VersionText.release(status),

@@ -55,7 +55,8 @@ final class VerifyCommand implements Callable<Integer> {
         var exitCode = new AtomicInteger();
         var summary = new AtomicReference<String>();
         AtomicFile.Filler filler = out -> {
-            var messages = new MessageFile(out, isCsv);
+            var messages =
+                    new MessageFile(out, isCsv, messageFile.toAbsolutePath().resolveSibling(""));
             exitCode.set(checker.check(messages));
             summary.set(messages.summary());
             if (exitCode.get() == FileChecker.NOT_VALID) {

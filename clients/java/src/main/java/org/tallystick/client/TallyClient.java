@@ -39,11 +39,13 @@ import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.PeriodProof;
+import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.client.offline.ProvenMessage;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
@@ -57,6 +59,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.GroupTree;
@@ -203,6 +206,29 @@ public final class TallyClient implements AutoCloseable {
      */
     public CompletableFuture<Receipt> open(Receipt receipt) {
         return call(() -> driver.engine.encryption().open(receipt));
+    }
+
+    /**
+     * The same for a receipt's file. It keeps and counts a renewal by {@code tally anchor}, which a decoded receipt has lost.
+     *
+     * @throws InvalidProofException if it is no receipt, or is sealed and not conclusive
+     */
+    public CompletableFuture<byte[]> open(byte[] receiptFile) throws InvalidProofException {
+        Receipt receipt = Receipt.logged(receiptFile, roster());
+        if (!receipt.isSealed()) {
+            InvalidProofException.check(
+                    receipt.messageKey() != null
+                            || !receipt.provenance().placement().isEncrypted(),
+                    "its publisher did not encrypt it");
+            return CompletableFuture.completedFuture(receiptFile);
+        }
+        // A forged receipt could pass another message off as its own.
+        InvalidProofException.check(
+                ProofFiles.check(receiptFile, roster()).isConclusive(),
+                "it rests on retired keys, so renew it first with `tally anchor`");
+        // The key comes last, and so a renewal in front still counts.
+        return keyOf(ProvenMessage.of(receipt, receipt.latestRoster(roster())))
+                .thenApply(key -> new ByteWriter().raw(receiptFile).raw(key).toArray());
     }
 
     /**

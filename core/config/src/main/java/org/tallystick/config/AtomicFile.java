@@ -21,7 +21,15 @@ public final class AtomicFile {
     public static final String FOR_ALL = "rw-r--r--";
     public static final String FOR_OWNER = "rw-------";
 
+    private static final String DRAFT = ".draft";
+
     private AtomicFile() {}
+
+    /** True for what a write leaves behind if its process is killed. */
+    public static boolean isDraft(Path file) {
+        String name = String.valueOf(file.getFileName());
+        return name.startsWith(DRAFT) && name.endsWith(".tmp");
+    }
 
     /**
      * A file that exists is replaced where it really lies, and keeps its owner. Otherwise a key behind a link would stay as it was, and
@@ -58,7 +66,7 @@ public final class AtomicFile {
         Path folder = SyncedFiles.createFolders(JsonFile.folderOf(target));
         boolean isPosix = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
         // A temporary file starts out readable by its owner alone.
-        Path draft = Files.createTempFile(folder, ".draft", null);
+        Path draft = Files.createTempFile(folder, DRAFT, ".tmp");
         try {
             if (isPosix && keepsAccess) {
                 Files.copy(target, draft, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);

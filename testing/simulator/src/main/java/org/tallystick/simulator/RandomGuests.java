@@ -19,6 +19,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.app.EndsAsker;
 import org.tallystick.simulator.app.GuestApp;
 import org.tallystick.simulator.app.PryingGuest;
 import org.tallystick.simulator.app.PublisherApp;
@@ -46,7 +47,7 @@ final class RandomGuests {
     private final List<GuestApp> shifting = new ArrayList<>();
     private final Set<AppId> granted = new HashSet<>();
     private final List<AppId> all = new ArrayList<>();
-    private final List<Runnable> steadyPublishers = new ArrayList<>();
+    private final List<Runnable> periodicSteps = new ArrayList<>();
     private @Nullable Topic topic;
     private boolean areAllowed;
     private boolean isDeciding = true;
@@ -98,7 +99,7 @@ final class RandomGuests {
             dice.oneOf(shifting).publish(target, index);
             resident.publish(target, index, "host " + messages++, 10);
         }
-        steadyPublishers.forEach(Runnable::run);
+        periodicSteps.forEach(Runnable::run);
     }
 
     private void decide() {
@@ -144,11 +145,17 @@ final class RandomGuests {
             admissions--;
             if (right == Right.READ) {
                 exchange.subscriberAs(identity, used);
+                periodicSteps.add(() -> {
+                    if (dice.chance(0.3)) {
+                        EndsAsker.ask(
+                                used, exchange.group(dice.oneOf(used.groups())).context(), guest);
+                    }
+                });
             } else {
                 var publisher = exchange.enrolled(new PublisherApp(context, identity, ClientOptions.DEFAULT, true));
-                steadyPublishers.add(() ->
+                periodicSteps.add(() ->
                         publisher.publish(used, dice.nextInt(used.partitionCount()), "guest's " + messages++, 10));
-                steadyPublishers.getLast().run();
+                periodicSteps.getLast().run();
             }
         });
     }

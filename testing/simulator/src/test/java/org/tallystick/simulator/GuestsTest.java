@@ -157,7 +157,11 @@ class GuestsTest extends SevenMemberStory {
                 .forEach(coverage::add);
 
         assertThat(coverage.seen(Milestone.class))
-                .contains(Milestone.GUEST_SERVED, Milestone.GUEST_REFUSED, Milestone.PUBLISHER_FORBIDDEN);
+                .contains(
+                        Milestone.GUEST_SERVED,
+                        Milestone.END_OF_A_TOPIC_SIGNED,
+                        Milestone.GUEST_REFUSED,
+                        Milestone.PUBLISHER_FORBIDDEN);
     }
 
     private static Coverage passing(int seed) {

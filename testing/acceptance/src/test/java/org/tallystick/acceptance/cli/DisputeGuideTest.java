@@ -110,6 +110,9 @@ class DisputeGuideTest {
         rig.shell(fresh.formatted("secrets", "truncate -s -32 copy/*.keys; printf %32s >>copy/*.keys"))
                 .failedSaying("offset 1 does not open");
         assertThat(folder.resolve("lacking.jsonl")).doesNotExist();
+        rig.shell("rm -rf copy; cp -r case/quarter copy; head -c 500 copy/*0003.export >copy/.draft1.tmp; " + VERIFY
+                        + "copy")
+                .succeeded();
 
         String export = "export customs.payments --out never ";
         rig.tally(export + "--until 2999-01-01").failedSaying("has not ended");
@@ -122,12 +125,13 @@ class DisputeGuideTest {
 
     @Test
     @Order(4)
-    void aPeriodEndsAtItsCertifiedTimesAndHasNoOtherKeys() throws IOException {
+    void aPeriodEndsAtItsCertifiedTimesAndHasNoOtherKeys() throws Exception {
         String since = timeOf("customs.payments --contains 007 --max 1");
         String until = timeOf("customs.payments --key PAY-0777");
         tally("export customs.payments --since " + since + " --until " + until + " --out middle");
         tally("verify middle --roster roster.json --messages middle.jsonl");
         assertThat(valuesIn("middle.jsonl")).contains("007").doesNotContain("early", PAYMENT);
+        checkWithTheSecondVerifier("middle");
 
         publish("customs.secrets --partition 1", "third\n");
         tally("export customs.secrets --with-keys --out third --since " + timeOf("customs.secrets --contains third"));
@@ -136,6 +140,8 @@ class DisputeGuideTest {
                 .succeeded();
         assertThat(read.err()).contains("3 messages, of which 2 are encrypted");
         assertThat(valuesIn("some.jsonl")).containsExactly("", "", "third");
+        // This period begins after a message of its partition.
+        checkWithTheSecondVerifier("third");
     }
 
     @Test
@@ -203,6 +209,18 @@ class DisputeGuideTest {
                             folder,
                             "roster.json",
                             Stream.concat(proofs, Stream.of("opened.receipt", "late/whole.period"))
+                                    .toList())
+                    .succeeded();
+        }
+    }
+
+    private void checkWithTheSecondVerifier(String period) throws Exception {
+        try (Stream<Path> files = Files.list(folder.resolve(period))) {
+            SecondVerifier.check(
+                            folder,
+                            "roster.json",
+                            files.map(Path::toString)
+                                    .filter(name -> !name.endsWith(".keys"))
                                     .toList())
                     .succeeded();
         }

@@ -83,6 +83,8 @@ class GuestGuideTest {
                         .succeeded()
                         .lines())
                 .hasSize(1);
+        Stream.of("roster update roster.json", "audit", "status")
+                .forEach(command -> tally(command + AS_GUEST).succeeded());
         tally("export customs.advices --since 1h --out period" + AS_GUEST).succeeded();
         assertThat(tally("verify period --roster roster.json").succeeded().out())
                 .contains("WHOLE");

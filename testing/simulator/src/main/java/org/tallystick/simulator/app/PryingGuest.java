@@ -3,26 +3,24 @@ package org.tallystick.simulator.app;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.tallystick.client.engine.route.Network;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.machine.SimulatedConnection;
 import org.tallystick.simulator.world.World;
 
 /** A guest with a client of its own making, which puts every kind of question about every topic. The audit of guests sees the answers. */
-public final class PryingGuest implements Network.Receiver {
+public final class PryingGuest {
     private static final long STAY_MICROS = 2 * World.SECOND;
 
     private PryingGuest() {}
 
     public static void askAbout(List<Topic> topics, GroupContext group, int member, AppId guest) {
-        var connection = new SimulatedConnection(group, guest, member, new PryingGuest());
+        var connection = new SimulatedConnection(group, guest, member, new AnswerTap(_ -> {}));
         List<Integer> partitions = IntStream.concat(
                         IntStream.of(Catalog.GOVERNANCE_PARTITION),
                         topics.stream()
@@ -57,16 +55,4 @@ public final class PryingGuest implements Network.Receiver {
         questions.forEach(connection::send);
         group.world().after(STAY_MICROS, connection::close);
     }
-
-    @Override
-    public void onMessage(ToClient message) {}
-
-    @Override
-    public void onMalformed(String problem) {}
-
-    @Override
-    public void onClosed(String reason) {}
-
-    @Override
-    public void onRefused(String reason) {}
 }

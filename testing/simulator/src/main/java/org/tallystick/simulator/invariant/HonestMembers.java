@@ -67,7 +67,7 @@ public final class HonestMembers {
     }
 
     /** For what no view dates: among the members of any time so far. */
-    boolean isQuorumWithLiars(long honestMembers) {
+    public boolean isQuorumWithLiars(long honestMembers) {
         return IntStream.rangeClosed(founders.size(), size)
                 .anyMatch(members -> honestMembers >= honestInQuorumOf(members));
     }
