@@ -74,6 +74,11 @@ public final class Mirror implements Acceptor, AutoCloseable {
             MirrorConfig config, MirrorSource source, RightsFollower.Source governance, Supplier<Roster> provenRoster)
             throws IOException {
         ClientProfile profile = config.profile();
+        if (profile.credential().app().isGuest()) {
+            source.close();
+            throw new ConfigException(
+                    "A guest cannot tell who may read what, so a mirror needs the profile of a full app.");
+        }
         var rosters = new LatestRoster(profile.rosterMemory().extend(profile.roster()));
         rights = new RightsFollower(governance, provenRoster, rosters, System::nanoTime);
         this.source = source;

@@ -2,6 +2,7 @@ package org.tallystick.node.peers;
 
 import java.util.List;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.node.work.Urgency;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -25,11 +26,11 @@ public final class PeerLoops implements AutoCloseable {
     public PeerLoops(int self, int dataThreads, int laneThreads) {
         this.self = self;
         place = 0;
-        votes = Transport.prompt("votes", laneThreads);
-        dataOut = Transport.prompt("data-out", laneThreads);
+        votes = Urgency.VOTES.giveTo(Transport.prompt("votes", laneThreads));
+        dataOut = Urgency.VOTES.giveTo(Transport.prompt("data-out", laneThreads));
         views = Transport.prompt("views", laneThreads);
         historyOut = Transport.prompt("history-out", laneThreads);
-        dataIn = Transport.prompt("data-in", dataThreads);
+        dataIn = Urgency.PROPOSALS.giveTo(Transport.prompt("data-in", dataThreads));
         historyIn = Transport.prompt("history-in", dataThreads);
     }
 

@@ -50,6 +50,7 @@ import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -128,6 +129,7 @@ class MirrorTest {
 
                 voidCredentialsOf(files, 1);
                 Wait.until("the change of the roster held", () -> isRefusedAsVoid(rival));
+                assertGuestsNeedAGrantAndExpire(files);
                 assertReadsAll(reader);
                 assertThat(failures).isEmpty();
 
@@ -278,6 +280,19 @@ class MirrorTest {
                         .toList());
             }
         }
+    }
+
+    private void assertGuestsNeedAGrantAndExpire(ExchangeFolder files) {
+        SigningKey authority = KeyFile.readAuthority(files.authorityFile(0));
+        ClientProfile guest = ClientProfile.issueToGuest(files.roster(), 0, authority, "guest", 1L << 50);
+        var forbidden = new ToClient.Failed(7, 1, QueryError.FORBIDDEN);
+        assertThat(answerTo(guest)).isEqualTo(forbidden);
+        tally("grant customs/guest --read trade --profile mirror.profile --authority " + files.authorityFile(0))
+                .finish()
+                .succeeded();
+        Wait.until("the grant held", () -> answerTo(guest) instanceof ToClient.Fetched);
+        assertThat(answerTo(ClientProfile.issueToGuest(files.roster(), 0, authority, "guest", 1)))
+                .isEqualTo(forbidden);
     }
 
     private void voidCredentialsOf(ExchangeFolder files, int member) {
