@@ -17,4 +17,4 @@ With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so t
 
 **Later.** Other fixes changed the messages, and seeds 1 to 4 then gave 90, 87, 101 and 87 ms, against limits of 95, 101, 92 and 98. Nothing was done about the cause, so that is chance too.
 
-**Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `spamWithEverySeed` plays seeds 2 to 13 until one misses the p99, and must find none.
+**Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `StorySeedsTest` plays seeds 2 to 13, in three jobs, and none may miss the p99.

@@ -10,22 +10,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The stories whose p99 differs much from seed to seed, with twelve more seeds. */
+/** The stories whose p99 differs much from seed to seed, with twelve more seeds. Those of spam are too long for one job. */
 @Tag("slow")
+@Tag("split")
 @Execution(ExecutionMode.CONCURRENT)
 class StorySeedsTest {
     @Test
-    void spamWithEverySeed() {
-        assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
+    void spamWithSeeds2To5() {
+        assertThat(aMissedP99In(seedsOf("spam", 2, 5))).isEmpty();
+    }
+
+    @Test
+    void spamWithSeeds6To9() {
+        assertThat(aMissedP99In(seedsOf("spam", 6, 9))).isEmpty();
+    }
+
+    @Test
+    void spamWithSeeds10To13() {
+        assertThat(aMissedP99In(seedsOf("spam", 10, 13))).isEmpty();
     }
 
     @Test
     void cutWithEverySeed() {
-        assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
+        assertThat(aMissedP99In(seedsOf("cut", 2, 13))).isEmpty();
     }
 
-    private static Stream<Story> otherSeedsOf(String name) {
-        return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
+    private static Stream<Story> seedsOf(String name, int first, int last) {
+        return IntStream.rangeClosed(first, last).mapToObj(Stories.named(name).orElseThrow()::withSeed);
     }
 
     /** In turn, the seeds would take longer than any other job of the full check. */
