@@ -76,6 +76,21 @@ class HeldStandbysTest {
     }
 
     @Test
+    void norDoesAHandshakeThatACrowdMadeSlow() {
+        exchange.home().distanceMillis = 90;
+        exchange.home().handshakeHops = 400;
+        App late = exchange.app();
+        exchange.await(late.engine.prepareToPublish(TOPIC));
+        exchange.runFor(7_000);
+        exchange.home().distanceMillis = 0;
+        exchange.runFor(30_000);
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> late.member != HOME)).isLessThan(35);
+    }
+
+    @Test
     void aHomeThatWasJustHeardIsLeftOnlyAfterTheUsualSilence() {
         publish();
 
