@@ -91,6 +91,18 @@ class JointViewChangeTest {
                         it instanceof Envelope envelope && envelope.statements().size() > 100);
     }
 
+    /** Its silence would take 80 ms to show, and far longer where the flood has slowed the group. */
+    @Test
+    void aLeaderThatIsIgnoredForAFloodIsGivenUpAtOnce() {
+        group.createPartitions(MEMBERS);
+        trade(2 * SECOND);
+
+        group.hosts.get(LEADER).isUp = false;
+        group.hosts.stream().filter(host -> host.isUp).forEach(host -> host.replica.onIgnored(LEADER));
+
+        assertThat(timeToPublish(PARTITION)).isLessThan(40 * MILLISECOND);
+    }
+
     /** The silence ends just before the node would find itself cut off, but its slice has waited for a whole timeout by then. */
     @Test
     void aNodeThatHearsNobodyBlamesNoLeader() {

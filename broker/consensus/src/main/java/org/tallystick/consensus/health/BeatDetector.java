@@ -70,7 +70,7 @@ final class BeatDetector {
         doubted = 0;
         nextMissAt = Long.MAX_VALUE;
         for (Peer peer : usual.others()) {
-            missed |= peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            missed |= peer.isIgnored || peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
             // A quorum must miss it, so the latest of their ticks would count. The others are heard once in each wave.
             long missAt = quorumHeardAt
@@ -82,6 +82,7 @@ final class BeatDetector {
             }
         }
         // A client pings its member before it leaves, so it is told sooner.
+        doubted |= missed;
         if (doubted != before) {
             env.effects().missed(doubted);
         }

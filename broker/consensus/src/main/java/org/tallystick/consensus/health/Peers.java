@@ -91,6 +91,12 @@ public final class Peers {
         lateness.onHeard(peer);
         peer.heardAt = env.now();
         peer.owesSince = Long.MAX_VALUE;
+        peer.isIgnored = false;
+    }
+
+    public void onIgnored(Peer peer) {
+        peer.isIgnored = true;
+        isAlerted = true;
     }
 
     public void onEnvelopeHeard() {

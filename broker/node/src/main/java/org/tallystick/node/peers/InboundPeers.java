@@ -309,6 +309,7 @@ public final class InboundPeers implements Acceptor {
         if (sender.offences.add(nowMicros())) {
             // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
             sender.links.values().forEach(link -> link.inbox.clear());
+            sender.link(Lane.VOTES).inbox.add(replica -> replica.onIgnored(member));
             LOG.warn(
                     "Ignoring {} as if it were down, until 20 s after its flood of bad messages has ended.",
                     inspector.roster().memberName(member));
