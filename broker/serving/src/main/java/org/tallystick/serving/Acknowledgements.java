@@ -65,7 +65,7 @@ final class Acknowledgements {
             var logged =
                     ToClient.Logged.of(announcement.range(), (int) (batch.height() - announcement.firstHeight), slice);
             for (int i = 0; i < waiting.size(); i++) {
-                waiting.get(i).acknowledge(logged);
+                waiting.get(i).acknowledge(batch.slice(slice), logged);
             }
             recent.add(logged.proof());
             servingCounters.slicesAcknowledged.increment();

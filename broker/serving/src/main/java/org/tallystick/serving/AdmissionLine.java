@@ -26,6 +26,18 @@ final class AdmissionLine {
         return all.isEmpty();
     }
 
+    boolean hasAnySince(long latestMicros) {
+        return hasAnySince(all, latestMicros);
+    }
+
+    private static boolean hasAnySince(TreeSet<Place> places, long latestMicros) {
+        return !places.isEmpty() && places.first().sinceMicros <= latestMicros;
+    }
+
+    long longestWaitMicros(long nowMicros) {
+        return all.isEmpty() ? 0 : nowMicros - all.first().sinceMicros;
+    }
+
     void join(AdmissionQueue queue) {
         var place = new Place(queue.next().atMicros(), tickets++, queue);
         queue.place = place;
@@ -43,9 +55,9 @@ final class AdmissionLine {
         }
     }
 
-    /** The connection leaves the line. Call {@link #onAdmitted} if its slice then goes in. */
-    AdmissionQueue takeNext() {
-        hasJumped = aheadBytes <= 0 && !quiet.isEmpty();
+    /** Of those that have waited since then. The connection leaves the line. Call {@link #onAdmitted} if its slice then goes in. */
+    AdmissionQueue takeNext(long latestMicros) {
+        hasJumped = aheadBytes <= 0 && hasAnySince(quiet, latestMicros);
         AdmissionQueue queue = (hasJumped ? quiet : all).first().queue;
         leave(queue);
         return queue;

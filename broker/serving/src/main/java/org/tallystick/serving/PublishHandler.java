@@ -7,6 +7,7 @@ import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.SliceVerdict;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.AppId;
@@ -196,6 +197,13 @@ final class PublishHandler {
     private void refuse(SliceHeader slice, Refusal reason) {
         shard.servingCounters.slicesRefused.increment();
         session.send(ToClient.Refused.of(slice, reason));
+    }
+
+    /** A copy that still waits here would take credits, and then a read of the log to answer. */
+    void onLogged(Slice slice) {
+        if (shard.admission.isAwaited()) {
+            shard.admission.drop(admissionQueue, slice.digest());
+        }
     }
 
     /** P5: a node without a quorum takes no publishes. */

@@ -10,6 +10,7 @@ import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ProofFrame;
@@ -172,7 +173,8 @@ public final class Session {
     }
 
     /** It leaves when the shard settles, with all else that the turn has for this client. */
-    void acknowledge(ToClient.Logged logged) {
+    void acknowledge(Slice slice, ToClient.Logged logged) {
+        publishHandler.onLogged(slice);
         if (ProofFrame.canHold(logged)) {
             gather(logged, PROOF_BYTES + Digest.BYTES * logged.recordHashes().size());
             hasGatheredAcknowledgement = true;

@@ -381,6 +381,48 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void inAnOverloadAnotherMembersAppGainsNothingByComingHereButIsNotKeptOut() {
+        var guest = new Sender(node.guest, 100, 10 * MILLIS, HEALTHY);
+        IntStream.range(0, 200).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 4_000, 200 * MILLIS, HEALTHY));
+        runFor(2 * SECONDS);
+        assertThat(guest.unanswered()).isLessThan(10);
+        bytesPerMicro = 2;
+        runFor(10 * SECONDS);
+
+        assertThat(guest.unanswered() * guest.gapMicros).isBetween(1L * SECONDS, 2L * SECONDS);
+    }
+
+    @Test
+    void aFloodHereDoesNotHoldUpAnotherMembersApp() {
+        var guest = new Sender(node.guest, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
+        runFor(2 * SECONDS);
+
+        assertThat(guest.unanswered()).isLessThan(8);
+    }
+
+    @Test
+    void aSliceThatIsLoggedWhileItWaitsDoesNotGoIn() {
+        useUpTheCredits();
+        node.submitted.clear();
+        FakeClient hedging = node.connect(node.customs);
+        Submission hedged = bulk(node.customs, HEALTHY, 0);
+        Submission next = bulk(node.customs, HEALTHY, 1);
+        hedging.publish(hedged);
+        hedging.publish(next);
+
+        node.certify(hedged);
+        node.runFor(4 * NodeDurations.PROBE_MICROS);
+
+        assertThat(hedging.offsetsLogged()).hasSize(1);
+        assertThat(node.submitted)
+                .extracting(slice -> slice.submission().header())
+                .containsExactly(next.header());
+        assertThat(gauge("waiting-bytes")).isZero();
+    }
+
+    @Test
     void aMembersVoteDoesNotWaitBehindItsAppsTrafficButGoesInAlone() {
         Submission stuck =
                 node.slice(node.customs, node.customs.keys().signing(), FROZEN, 7, List.of(new byte[10_000]));
