@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import java.util.Arrays;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
@@ -10,9 +11,10 @@ import org.tallystick.consensus.env.Timings;
  *
  * <p>Nothing is held against a member for that, and progress does not rest on it (P8). See journal/a-detector-on-the-voting-beat.md.
  */
-final class BeatDetector {
+public final class BeatDetector {
     private final Environment env;
     private final UsualDelay usual;
+    private final long[] ignoredAt;
 
     /** When it heard the first envelope that it has not answered, or MAX_VALUE. */
     private long owesSince = Long.MAX_VALUE;
@@ -27,13 +29,21 @@ final class BeatDetector {
     BeatDetector(Environment env, UsualDelay usual) {
         this.env = env;
         this.usual = usual;
+        ignoredAt = new long[env.seat().size()];
+        Arrays.fill(ignoredAt, Long.MIN_VALUE);
     }
 
-    void onEnvelopeHeard() {
+    /** This node drops the peer's messages, so it is missed until it is heard again. */
+    public void onIgnored(Peer peer) {
+        ignoredAt[peer.member] = env.now();
+        nextMissAt = env.now();
+    }
+
+    public void onEnvelopeHeard() {
         owesSince = Math.min(owesSince, env.now());
     }
 
-    void onEnvelopeSent() {
+    public void onEnvelopeSent() {
         onHeartbeatSent();
         for (Peer peer : usual.others()) {
             peer.owesSince = Math.min(peer.owesSince, env.now());
@@ -70,7 +80,8 @@ final class BeatDetector {
         doubted = 0;
         nextMissAt = Long.MAX_VALUE;
         for (Peer peer : usual.others()) {
-            missed |= peer.isIgnored || peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            boolean isIgnored = ignoredAt[peer.member] >= peer.heardAt;
+            missed |= isIgnored || peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
             // A quorum must miss it, so the latest of their ticks would count. The others are heard once in each wave.
             long missAt = quorumHeardAt

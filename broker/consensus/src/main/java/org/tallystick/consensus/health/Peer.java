@@ -38,9 +38,6 @@ public final class Peer {
 
     long heardAt = Clock.NEVER;
 
-    /** True if this node has dropped its messages since then, for a flood of bad ones. */
-    boolean isIgnored;
-
     /** When this node sent the first envelope since then, or MAX_VALUE. */
     long owesSince = Long.MAX_VALUE;
 

@@ -17,7 +17,7 @@ public final class Peers {
     private final Lateness lateness;
     private final Shortage shortage;
     private final List<Peer> others;
-    final BeatDetector beats;
+    public final BeatDetector beats;
     final Verdicts verdicts;
     private final Redials redials;
     public final Detours detours;
@@ -91,20 +91,6 @@ public final class Peers {
         lateness.onHeard(peer);
         peer.heardAt = env.now();
         peer.owesSince = Long.MAX_VALUE;
-        peer.isIgnored = false;
-    }
-
-    public void onIgnored(Peer peer) {
-        peer.isIgnored = true;
-        isAlerted = true;
-    }
-
-    public void onEnvelopeHeard() {
-        beats.onEnvelopeHeard();
-    }
-
-    public void onEnvelopeSent() {
-        beats.onEnvelopeSent();
     }
 
     /** By when to {@link #update} again, if that was last done at this time. */
