@@ -1,6 +1,7 @@
 package org.tallystick.serving;
 
 import java.util.Comparator;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -30,7 +31,7 @@ final class AdmissionLine {
         return hasAnySince(all, latestMicros);
     }
 
-    private static boolean hasAnySince(TreeSet<Place> places, long latestMicros) {
+    private static boolean hasAnySince(SortedSet<Place> places, long latestMicros) {
         return !places.isEmpty() && places.first().sinceMicros <= latestMicros;
     }
 
