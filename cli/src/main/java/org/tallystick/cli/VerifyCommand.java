@@ -52,11 +52,11 @@ final class VerifyCommand implements Callable<Integer> {
         if (Files.exists(messageFile)) {
             throw new FileAlreadyExistsException(messageFile.toString());
         }
+        Path itsFolder = messageFile.toAbsolutePath().resolveSibling("");
         var exitCode = new AtomicInteger();
         var summary = new AtomicReference<String>();
         AtomicFile.Filler filler = out -> {
-            var messages =
-                    new MessageFile(out, isCsv, messageFile.toAbsolutePath().resolveSibling(""));
+            var messages = new MessageFile(out, isCsv, itsFolder);
             exitCode.set(checker.check(messages));
             summary.set(messages.summary());
             if (exitCode.get() == FileChecker.NOT_VALID) {
