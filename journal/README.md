@@ -245,6 +245,7 @@ Read these first.
 | [where-the-time-goes](where-the-time-goes.md) | The whole peak, stage by stage and machine by machine, beside its limit. On busy hosts the seconds come from admission and from late nodes. | Holds |
 | [following-the-bottleneck](following-the-bottleneck.md) | What six cores carry under thin clients, the flat profile that stands in the way, the settings that were tried, and the commands on large inputs. | Holds |
 | [who-goes-first](who-goes-first.md) | Turns of different lengths for a node's threads, why the store has no low priority, and what the JVM's options cost. | Holds |
+| [every-pass-over-a-message](every-pass-over-a-message.md) | Each copy, hash and call that a message costs a node, which are done twice, and what other paces of the waves gain. | Holds |
 | [waves-on-separate-machines](waves-on-separate-machines.md) | One group, 22 groups and the whole peak, with waves and a machine for each node. | Holds |
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |

@@ -3,7 +3,7 @@
 **Problem.** A node's threads waited for cores while a third of its machine was idle. A wave is a chain of short steps on six threads, and it wakes them just when the store, the clients' threads and the next wave are at work.
 Linux lets a running thread finish a turn of 2.8 ms, so each of a round's three hand-overs could wait that long. The p99 of a sync in memory was 3.6 ms, at a median of 0.2.
 
-**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On full cores the three rounds of votes take 0.6 of the time, and the p99 falls by about a fifth. It saves no CPU.
+**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On full cores the three rounds of votes take 0.6 of the time, and the p99 falls by a seventh to a quarter. It saves no CPU.
 
 ## The options
 
