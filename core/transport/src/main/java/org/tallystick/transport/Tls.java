@@ -28,8 +28,10 @@ final class Tls {
     }
 
     SslContext serverContext(X509Certificate certificate) {
-        SslContext context = build(
-                SslContextBuilder.forServer(TlsKey.privateKey(), certificate).clientAuth(ClientAuth.REQUIRE));
+        SslContext context = build(SslContextBuilder.forServer(TlsKey.privateKey(), certificate)
+                // Netty passes the key through a store in memory. PKCS #12 would stretch its empty password, twice.
+                .keyStoreType("JKS")
+                .clientAuth(ClientAuth.REQUIRE));
         if (context instanceof ReferenceCountedOpenSslContext openSsl) {
             openSsl.sessionContext().setSessionCacheEnabled(false);
         }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -42,11 +43,13 @@ public final class GroupsStory {
     private final Operator operator;
     private final NodeFleet fleet;
     private final List<Step> steps = new ArrayList<>();
-    private final List<Sending> sendings = new ArrayList<>();
+    private final Path logs;
     private final List<Integer> stopped;
+    private Collection<Sending> sendings = List.of();
     private long revokedNanos;
 
-    private GroupsStory(Size size, Operator operator, NodeFleet fleet) {
+    private GroupsStory(Size size, Operator operator, NodeFleet fleet, Path logs) {
+        this.logs = logs;
         this.size = size;
         this.operator = operator;
         this.fleet = fleet;
@@ -61,11 +64,11 @@ public final class GroupsStory {
         int together = size.groupsOfAProcess > 0 ? size.groupsOfAProcess : NodeFleet.mostGroupsOfAProcess();
         try (var fleet = new NodeFleet(folder, logs, operator, size.groups, together, size.heartbeatMillis)) {
             fleet.issue(0, "operator").write(folder.resolve("operator.profile"), fleet.rosterFile());
-            var story = new GroupsStory(size, operator, fleet);
+            var story = new GroupsStory(size, operator, fleet, logs);
             try {
                 return story.tell(folder.resolve("history"));
             } catch (IOException | RuntimeException e) {
-                story.printSteps();
+                System.out.print(story.table());
                 throw e;
             }
         }
@@ -80,17 +83,12 @@ public final class GroupsStory {
         try (var load = new SpreadLoad(fleet, size.groups, size.messagesPerSecond, history)) {
             String connected = String.format(
                     Locale.ROOT, "topics and apps took %.1f s", (System.nanoTime() - connectingNanos) / 1e9);
-            HistoryVerdict verdict;
-            double memoryGb;
-            try {
-                step("warm up", List.of(), () -> rest(3) + connected);
-                disturb(load);
-                memoryGb = fleet.memoryGb();
-                verdict = load.judge();
-            } finally {
-                sendings.addAll(load.sendings.values());
-            }
-            printSteps();
+            sendings = load.sendings.values();
+            step("warm up", List.of(), () -> rest(3) + connected);
+            disturb(load);
+            double memoryGb = fleet.memoryGb();
+            HistoryVerdict verdict = load.judge();
+            System.out.print(table());
             long late = count(
                     sending -> sending.isDoomed && sending.dueNanos > revokedNanos && sending.deliveries.get() > 0);
             long failed = count(sending -> sending.failure != null && !sending.isDoomed);
@@ -187,6 +185,7 @@ public final class GroupsStory {
             fleet.requireAlive();
         } finally {
             steps.add(new Step(name, fromNanos, System.nanoTime(), fleet.cpuSeconds() - cpuBefore, down, note));
+            Files.writeString(logs.resolve("steps.txt"), table());
         }
     }
 
@@ -195,8 +194,8 @@ public final class GroupsStory {
     }
 
     /** A message belongs to the step in which it was due, and its time ends when both of its subscribers have it. */
-    private void printSteps() {
-        System.out.println("step            s cores  sent p50 ms    p99 slowest receipt");
+    private String table() {
+        var table = new StringBuilder("step            s cores  sent p50 ms    p99 slowest receipt\n");
         for (Step step : steps) {
             var times = new Latencies();
             int receiptBytes = 0;
@@ -213,7 +212,7 @@ public final class GroupsStory {
                 }
             }
             double seconds = (step.toNanos - step.fromNanos) / 1e9;
-            System.out.printf(
+            table.append(String.format(
                     Locale.ROOT,
                     "%-12s %4.0f %5.1f %5d %6.0f %6.0f %7.0f %7d %s%n",
                     step.name,
@@ -224,7 +223,8 @@ public final class GroupsStory {
                     times.percentileMs(99),
                     times.percentileMs(100),
                     receiptBytes,
-                    step.note);
+                    step.note));
         }
+        return table.toString();
     }
 }
