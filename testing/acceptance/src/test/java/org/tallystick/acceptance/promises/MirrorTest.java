@@ -180,7 +180,8 @@ class MirrorTest {
                 publish(app, 0, MESSAGES, MESSAGE_BYTES);
             }
             long payloadBytes = (long) MESSAGES * MESSAGE_BYTES;
-            Address nodeHttp = NodeConfig.read(files.configFile(0)).httpListen();
+            Address nodeHttp =
+                    Objects.requireNonNull(NodeConfig.read(files.configFile(0)).httpListen());
             Wait.until("it was uploaded", () -> counterAt(nodeHttp, "cold_uploaded_bytes") > payloadBytes);
 
             writeBucketKeys(folder.resolve("wrong.json"), "another secret");
