@@ -413,7 +413,7 @@ public final class AdminEngine {
         Roster roster = catalog.roster();
         int groups = roster.groups().size();
         // A change of the roster may have replaced one of its nodes since.
-        if (charter.number() < groups && roster.firstGroup(charter.number()).equals(charter.group())) {
+        if (charter.isPartOf(roster)) {
             result.complete(roster);
             return;
         }

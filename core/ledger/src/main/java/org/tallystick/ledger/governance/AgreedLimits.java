@@ -25,7 +25,7 @@ public final class AgreedLimits {
 
     /** @param member empty for the value that holds for those without one of their own */
     public long limit(Limit limit, String member) {
-        return limitAmong(roster.get().members().size(), limit, member);
+        return limitAmong(roster.get().generation().size(), limit, member);
     }
 
     /** What it would be with so many members. That matters only where no quorum has set it. */

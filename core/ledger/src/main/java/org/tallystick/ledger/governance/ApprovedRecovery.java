@@ -104,10 +104,12 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
                 .max();
     }
 
-    /** All that can be told without checking a signature. The group's first quorum is its smallest. */
+    /** All that can be told without checking a signature. */
     boolean namesAQuorumOf(Roster roster) {
         return plan.group() < roster.groups().size()
-                && approvals.size() >= roster.generationOfKeys(plan.group(), 0).quorum()
+                && roster.seatHistory().generations().stream()
+                        .skip(roster.firstGenerationOf(plan.group()).number())
+                        .anyMatch(generation -> approvals.size() >= generation.quorum())
                 && approvals.stream()
                         .allMatch(approval -> approval.member < roster.members().size()
                                 && plan.reporter(approval.member).isPresent());

@@ -29,7 +29,7 @@ public record ChangeSeat(SeatChange change) implements Change {
     static final int TYPE = 32;
 
     static final String NEEDS_FOURTH_LEVEL =
-            "a seat can be added only from format level 4 on. Upgrade every node, and then run `tally propose level 4`";
+            "a seat can be added or vacated only from format level 4 on. Upgrade every node, and then run `tally propose level 4`";
 
     /** A proposal for a later one was malformed there, and so took no number. */
     private static final int LAST_EPOCH_OF_FIRST_LEVEL = 1000;
@@ -44,6 +44,9 @@ public record ChangeSeat(SeatChange change) implements Change {
 
     @Override
     public int level() {
+        if (change.vacates()) {
+            return FormatLevel.FOURTH;
+        }
         return change.epoch() > LAST_EPOCH_OF_FIRST_LEVEL ? FormatLevel.SECOND : FormatLevel.FIRST;
     }
 
@@ -53,10 +56,11 @@ public record ChangeSeat(SeatChange change) implements Change {
         String objection = !catalog.has(LevelRule.ADDED_SEATS) && change.addsASeatTo(roster)
                 ? NEEDS_FOURTH_LEVEL
                 : objectionIn(roster);
-        return objection != null
-                ? ChangeEffect.impossible(objection)
-                : ChangeEffect.of(
-                        null, change.addsASeatTo(roster) ? newSeatIn(catalog) : differencesFrom(roster), () -> {});
+        if (objection != null) {
+            return ChangeEffect.impossible(objection);
+        }
+        boolean resizes = change.vacates() || change.addsASeatTo(roster);
+        return ChangeEffect.of(null, resizes ? resizeOf(catalog) : differencesFrom(roster), () -> {});
     }
 
     private @Nullable String objectionIn(Roster roster) {
@@ -69,7 +73,7 @@ public record ChangeSeat(SeatChange change) implements Change {
                 .anyMatch(node -> node.group() >= roster.groups().size())) {
             return "it names a group that the exchange does not have";
         }
-        if (change.addsASeatTo(roster)) {
+        if (change.vacates() || change.addsASeatTo(roster)) {
             return null;
         }
         List<Integer> rekeyed = change.nodes().stream()
@@ -87,10 +91,10 @@ public record ChangeSeat(SeatChange change) implements Change {
                 : null;
     }
 
-    private List<Difference> newSeatIn(Catalog catalog) {
+    private List<Difference> resizeOf(Catalog catalog) {
         Roster roster = catalog.roster();
         Generation before = roster.generation();
-        Generation after = before.grownIn(change.epoch());
+        Generation after = roster.seatHistory().generationAfter(change);
         String name = change.holder().name();
         var lines = new ArrayList<Difference>();
         add(lines, "the roster's epoch, once this is enacted", roster.epoch(), change.epoch());

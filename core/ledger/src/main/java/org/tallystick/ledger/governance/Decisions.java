@@ -148,7 +148,7 @@ public final class Decisions {
             return "proposal " + decision.number() + " is closed ("
                     + decision.state().name().toLowerCase(Locale.ROOT) + ")";
         }
-        if (motionVote.member() >= roster.members().size()) {
+        if (!roster.hasSeat(motionVote.member())) {
             return "there is no such member";
         }
         String member = roster.memberName(motionVote.member());
@@ -244,7 +244,7 @@ public final class Decisions {
                 && (!catalog.has(LevelRule.ONLY_THE_PROPOSER_WITHDRAWS)
                         || roster.memberName(last.member())
                                 .equals(decision.opening().member()));
-        int left = roster.members().size() - decision.side(false, roster).size();
+        int left = roster.generation().size() - decision.side(false, roster).size();
         if (isWithdrawn || left < motionEffect.quorum()) {
             return Decision.State.REJECTED;
         }

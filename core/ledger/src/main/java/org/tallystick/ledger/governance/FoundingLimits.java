@@ -19,7 +19,7 @@ public final class FoundingLimits {
     private FoundingLimits() {}
 
     public static long of(Limit limit, Roster roster) {
-        return of(limit, roster, roster.members().size());
+        return of(limit, roster, roster.generation().size());
     }
 
     static long of(Limit limit, Roster roster, int members) {

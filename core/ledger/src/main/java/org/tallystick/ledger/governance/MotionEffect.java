@@ -12,8 +12,8 @@ public record MotionEffect(List<ChangeEffect> effects, int quorum, int members) 
         Group group = catalog.roster().group(GroupTree.ROOT);
         return new MotionEffect(
                 changes.stream().map(change -> effectOf(change, catalog)).toList(),
-                changes.stream().anyMatch(Change::needsAllMembers) ? group.size() : group.quorum(),
-                group.size());
+                changes.stream().anyMatch(Change::needsAllMembers) ? group.memberCount() : group.quorum(),
+                group.memberCount());
     }
 
     private static ChangeEffect effectOf(Change change, Catalog catalog) {

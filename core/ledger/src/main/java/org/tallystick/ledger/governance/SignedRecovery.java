@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 
 /** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery: see {@link RecoveryWitnesses}. */
@@ -25,10 +26,13 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
     /** With keys of any epoch, and by the quorum of the members among whom it was planned. */
     public boolean wasSignedByAQuorum(Roster roster, int group) {
         RecoveryPlan plan = approved.plan();
+        Generation planners = roster.generationOfKeys(group, bases.keyEpoch());
         return plan.group() == group
                 && plan.number() == bases.number()
-                && approved.approvals().size()
-                        >= roster.generationOfKeys(group, bases.keyEpoch()).quorum()
+                && approved.approvals().stream()
+                                .filter(approval -> planners.hasSeat(approval.member()))
+                                .count()
+                        >= planners.quorum()
                 && bases.digest().equals(plan.bases())
                 && approved.approvals().stream().allMatch(approval -> approval.wasEverValidFor(plan, roster));
     }

@@ -66,7 +66,8 @@ public enum LevelRule {
 
     /** A recovery's report says if its folder rests on cold history. */
     REPORTS_SHOW_THEIR_FOLDER(FormatLevel.FOURTH),
-    /** A change of the roster can add a seat. */
+
+    /** A change of the roster can add a seat, or vacate one. */
     ADDED_SEATS(FormatLevel.FOURTH);
 
     private final int since;

@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
@@ -30,6 +31,7 @@ final class SignatureChecks {
     private final Roster roster;
     private final ProofCache cache;
     private final @Nullable Charter charter;
+    private final @Nullable Group chartered;
     private final Age fresh;
 
     /** @param charter that of a group which the roster may lack */
@@ -37,12 +39,13 @@ final class SignatureChecks {
         this.roster = roster;
         this.cache = cache;
         this.charter = charter;
+        chartered = charter == null ? null : charter.seatedIn(roster);
         fresh = new Age(0, roster.epoch());
     }
 
     Group firstGroup(int number) throws InvalidProofException {
         if (charter != null && charter.number() == number) {
-            return charter.group();
+            return Objects.requireNonNull(chartered);
         }
         check(number < roster.groups().size(), "the roster has no such group");
         return roster.firstGroup(number);
@@ -52,11 +55,20 @@ final class SignatureChecks {
     Generation generationOf(int group, long view) throws InvalidProofException {
         Generation generation = roster.seatHistory().generationOfView(view);
         if (generation == null) {
-            throw new InvalidProofException("the view is of more members than the roster has");
+            throw new InvalidProofException("the view is of a later generation than the roster");
         }
-        // Nothing marks an added group's first keys as later than the smaller quorums before its charter.
-        check(generation.size() >= firstGroup(group).size(), "the view is of fewer members than the group began with");
+        // Nothing marks an added group's first keys as later than the quorums before its charter.
+        check(generation.number() >= firstGenerationOf(group), "the view is older than the group's charter");
         return generation;
+    }
+
+    private int firstGenerationOf(int group) throws InvalidProofException {
+        if (charter != null && charter.number() == group) {
+            return charter.generation();
+        }
+        check(group < roster.groups().size(), "the roster has no such group");
+        Charter added = roster.charterOf(group);
+        return added == null ? 0 : added.generation();
     }
 
     /** Checks all but the signatures, and returns the bundle that they must be for. */

@@ -70,8 +70,7 @@ public final class Verifier {
         check(added.number() >= roster.foundingGroups(), "the charter is for a founding group");
         check(added.wasSignedByAllOf(roster), "not every member has signed the group's charter");
         check(
-                added.number() >= roster.groups().size()
-                        || roster.firstGroup(added.number()).equals(added.group()),
+                added.number() >= roster.groups().size() || added.isPartOf(roster),
                 "the charter is not the one by which the group was added");
         return new Verifier(roster, cache, hosts, added, trustsRetiredKeys);
     }

@@ -16,9 +16,14 @@ import org.tallystick.ledger.crypto.SignaturePurpose;
  * A group that joins after the founding: its number and its nodes, signed as a whole by every member's authority. So no
  * member can choose another's key, and whoever has the founding roster can check the group's certificates.
  *
- * @param signatures by member, or empty in a draft
+ * @param generation the number of the {@link Generation} whose members sign it. The group has no view of an earlier one
+ * @param group one node for each of those members, in the order of their seats. {@link #seatedIn} gives them by seat
+ * @param signatures in the same order, or empty in a draft
  */
-public record Charter(int number, Group group, List<Signature> signatures) implements Encodable {
+public record Charter(int number, int generation, Group group, List<Signature> signatures) implements Encodable {
+    /** In place of the number, which no added group has, where the generation follows. */
+    private static final int OF_A_LATER_GENERATION = 0;
+
     private static final int MAX_NUMBER = 0xffff;
 
     /** Every file of an added group carries the same signatures. */
@@ -34,13 +39,44 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
         return SignaturePurpose.CHARTER.message(exchange, this::writeTerms);
     }
 
+    /** For the founders. */
+    public Charter(int number, Group group, List<Signature> signatures) {
+        this(number, 0, group, signatures);
+    }
+
+    /** The draft that this roster's present members would sign. */
+    public Charter draftFor(Roster roster) {
+        return new Charter(number, roster.generation().number(), group, List.of());
+    }
+
+    public Charter with(List<Signature> all) {
+        return new Charter(number, generation, group, all);
+    }
+
+    /** True if that roster has added the group by these terms. */
+    public boolean isPartOf(Roster roster) {
+        Charter added = number < roster.groups().size() ? roster.charterOf(number) : null;
+        return added != null && added.generation == generation && added.group.equals(group);
+    }
+
+    /** Its nodes by seat. The members of one of that roster's epochs must have signed it. */
+    public Group seatedIn(Roster roster) {
+        Generation signers = roster.seatHistory().generations().get(generation);
+        return new Group(
+                IntStream.range(0, signers.seatCount())
+                        .mapToObj(seat -> signers.hasSeat(seat) ? group.node(signers.placeOf(seat)) : NodeEntry.NONE)
+                        .toList(),
+                signers.mask());
+    }
+
     public boolean isSignedByAllOf(Roster roster) {
         byte[] message = message(roster.exchange());
-        List<Member> members = roster.members();
-        return hasAllOf(members)
+        List<Member> members = roster.presentMembers();
+        return generation == roster.generation().number()
+                && hasAllOf(roster.generation())
                 && IntStream.range(0, members.size())
-                        .allMatch(member ->
-                                CHECKED.verifies(members.get(member).authority(), message, signatures.get(member)));
+                        .allMatch(place ->
+                                CHECKED.verifies(members.get(place).authority(), message, signatures.get(place)));
     }
 
     /** By those of any one epoch. Only the governance log shows in which one the group was added. */
@@ -48,20 +84,22 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
         return signersIn(roster).isPresent();
     }
 
-    /** The members of the epoch in which it was signed, whose nodes it lists. */
+    /** By seat, the members of the epoch in which it was signed. */
     public Optional<List<Member>> signersIn(Roster roster) {
-        if (signatures.size() != group.size()) {
+        SeatHistory history = roster.seatHistory();
+        if (generation >= history.generations().size()
+                || !hasAllOf(history.generations().get(generation))) {
             return Optional.empty();
         }
+        Generation signers = history.generations().get(generation);
         byte[] message = message(roster.exchange());
-        return roster
-                .seatHistory()
+        return history
                 .epochsSignedBy(
-                        IntStream.range(0, group.size()).boxed(),
-                        (member, key) -> CHECKED.verifies(key, message, signatures.get(member)))
+                        signers.seats().boxed(),
+                        (seat, key) -> CHECKED.verifies(key, message, signatures.get(signers.placeOf(seat))))
                 .stream()
-                .filter(epoch -> roster.seatHistory().generationIn(epoch).size() == group.size())
-                .mapToObj(roster.seatHistory()::membersIn)
+                .filter(epoch -> history.generationIn(epoch).equals(signers))
+                .mapToObj(history::membersIn)
                 .findFirst();
     }
 
@@ -71,13 +109,20 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
                 .anyMatch(node -> roster.hasEverListed(node.keys().signing()));
     }
 
-    private boolean hasAllOf(List<Member> members) {
+    private boolean hasAllOf(Generation members) {
         return group.size() == members.size() && signatures.size() == members.size();
     }
 
     public static Charter read(ByteReader in) {
+        int generation = 0;
+        if (in.peekU16(0) == OF_A_LATER_GENERATION) {
+            in.skip(Short.BYTES);
+            generation = in.u8();
+            MalformedException.require(generation > 0, "a new group's number must be 1 to 65,535");
+        }
         return new Charter(
                 in.u16(),
+                generation,
                 new Group(in.list(Group.MAX_SIZE, NodeEntry::read)),
                 in.list(Group.MAX_SIZE, Signature::read));
     }
@@ -89,6 +134,9 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
     }
 
     private void writeTerms(ByteWriter out) {
+        if (generation > 0) {
+            out.u16(OF_A_LATER_GENERATION).u8(generation);
+        }
         out.u16(number).list(group.nodes());
     }
 }

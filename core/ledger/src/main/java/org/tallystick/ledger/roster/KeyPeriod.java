@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import java.util.stream.Stream;
 import org.tallystick.ledger.crypto.VerifyingKey;
 
 /**
@@ -17,6 +18,13 @@ public record KeyPeriod(VerifyingKey key, int from, int through, int number) {
     /** For the key that a node was founded or chartered with. */
     static KeyPeriod first(VerifyingKey key) {
         return new KeyPeriod(key, 0, UNENDED, 0);
+    }
+
+    /** The placeholder that follows this key when its member leaves in that epoch, and then this key, ended. */
+    Stream<KeyPeriod> vacatedIn(int epoch) {
+        return Stream.of(
+                new KeyPeriod(Member.NO_KEY, epoch, UNENDED, Math.min(number + 1, LAST_NUMBER)),
+                new KeyPeriod(key, from, epoch - 1, number));
     }
 
     public boolean isCurrent() {

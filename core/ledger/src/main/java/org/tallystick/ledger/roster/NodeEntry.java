@@ -5,17 +5,15 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.PublicKeys;
-import org.tallystick.ledger.crypto.VerifyingKey;
 
 /** One member's node in one group. */
 public record NodeEntry(PublicKeys keys, Address peerAddress, Address clientAddress) implements Encodable {
     /**
-     * Stands for a later seat's node in a group whose charter is older than the seat, and whose change lists none there. The log has
-     * never added such a group. No signature is valid under its key, which is not of prime order.
+     * Stands for the node of a vacant seat. It also stands for a later seat's in a group whose charter is older than the seat, and whose
+     * change lists none there. The log has never added such a group.
      */
     static final NodeEntry NONE = new NodeEntry(
-            new PublicKeys(
-                    new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES])),
+            new PublicKeys(Member.NO_KEY, new AgreementKey(new byte[AgreementKey.BYTES])),
             new Address("none.invalid", 1),
             new Address("none.invalid", 1));
 

@@ -12,7 +12,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 
 /**
  * Who runs the exchange, with which keys, and who did before. It is the only thing a client has to trust. It grows in two
- * ways, which a verifier may learn of in either order: charters add groups, and amendments change or add seats.
+ * ways, which a verifier may learn of in either order: charters add groups, and amendments change, add or vacate seats.
  */
 public final class Roster {
     /** Then no limit follows from the disks. It is for exchanges that have none, as in a simulation. */
@@ -41,6 +41,7 @@ public final class Roster {
                 diskGib == NO_DISK_STATED || (diskGib >= MIN_DISK_GIB && diskGib <= MAX_DISK_GIB),
                 "a node's disk must be from 8 GiB to 16,384 TiB");
         Names.require(name);
+        members.forEach(member -> Names.require(member.name()));
         require(!groups.isEmpty(), "a roster needs a group");
         require(
                 members.stream().map(Member::name).distinct().count() == members.size(),
@@ -94,12 +95,12 @@ public final class Roster {
                 charter.number() == groups.size(),
                 "the charter is for group " + charter.number() + ", and the next is " + groups.size());
         require(charter.wasSignedByAllOf(this), "not every member has signed the charter");
-        List<Group> grown =
-                Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
+        List<Group> grown = Stream.concat(firstGroups.stream(), Stream.of(charter.seatedIn(this)))
+                .toList();
         require(
                 seatHistory.firstKeysWith(grown).size()
                         == seatHistory.founders().size()
-                                + grown.stream().mapToInt(Group::size).sum(),
+                                + grown.stream().mapToInt(Group::memberCount).sum(),
                 "a key appears twice in the roster");
         return new Roster(
                 exchange,
@@ -192,16 +193,53 @@ public final class Roster {
     }
 
     /**
-     * The generation of a group while that was its {@link #keyEpoch(int)}. Each new seat brings a key into every group, but an added
+     * The generation of a group while that was its {@link #keyEpoch(int)}. Each new or vacated seat changes a key in every group, but an added
      * group's first keys count from epoch 0, whenever it was chartered.
      */
     public Generation generationOfKeys(int group, int keyEpoch) {
-        int chartered = seatHistory.firstGenerationOf(firstGroups.get(group)).firstEpoch();
-        return seatHistory.generationIn(Math.max(keyEpoch, chartered));
+        return seatHistory.generationIn(
+                Math.max(keyEpoch, firstGenerationOf(group).firstEpoch()));
     }
 
+    /** The generation in which the group was founded or chartered, or the present one if that is yet to come. */
+    public Generation firstGenerationOf(int group) {
+        Charter charter = charterOf(group);
+        return seatHistory
+                .generations()
+                .get(
+                        charter == null
+                                ? 0
+                                : Math.min(charter.generation(), generation().number()));
+    }
+
+    /** By seat. A vacant one has a placeholder, so the {@link #generation} tells how many members there are. */
     public List<Member> members() {
         return members;
+    }
+
+    /** In the order of their {@link #seats}. */
+    public List<Member> presentMembers() {
+        return seats().mapToObj(members::get).toList();
+    }
+
+    /** The names of those. */
+    public List<String> presentNames() {
+        return seats().mapToObj(this::memberName).toList();
+    }
+
+    /** Those that have a member, rising. */
+    public IntStream seats() {
+        return generation().seats();
+    }
+
+    /** False for a vacant seat, and for one that has yet to be added. */
+    public boolean hasSeat(int seat) {
+        return generation().hasSeat(seat);
+    }
+
+    /** True if the seat is vacant. */
+    public boolean hasLeft(int seat) {
+        return seatHistory.departureOf(seat).isPresent();
     }
 
     public List<Group> groups() {
@@ -241,7 +279,7 @@ public final class Roster {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).from();
     }
 
-    /** The last epoch that brought a new node key into the group. */
+    /** The last epoch that brought a new node key into the group, or took one out. */
     public int keyEpoch(int group) {
         return IntStream.range(0, members().size())
                 .map(member -> keyEpoch(group, member))
@@ -259,9 +297,9 @@ public final class Roster {
         return member < members.size() ? members.get(member).name() : nameOfNobody(member);
     }
 
-    /** A catalog may lag behind the roster of its node. No member can have such a name, so it has no rights. */
+    /** A catalog may lag behind the roster of its node, and so be asked about a seat that it lacks. */
     private static String nameOfNobody(int seat) {
-        return "(seat " + seat + ")";
+        return Member.nobodyIn(seat).name();
     }
 
     /** True if the seat is still that of the member which founded the exchange in it. */
@@ -269,7 +307,7 @@ public final class Roster {
         return memberName(member).equals(memberNameIn(0, member));
     }
 
-    /** The present holders, by seat. */
+    /** The names of the {@link #members}, by seat. */
     public List<String> memberNames() {
         return members.stream().map(Member::name).toList();
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -32,7 +33,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 public final class SeatHistory {
     /**
      * @param holders those of its changes that bring another holder or void its credentials, oldest first
-     * @param nodes by group, the last change of its node there
+     * @param nodes by group, the last change that has listed its node there
      */
     private record SeatChanges(List<SeatChange> holders, Map<Integer, NodeHistory> nodes) {
         static final SeatChanges NONE = new SeatChanges(List.of(), Map.of());
@@ -52,7 +53,7 @@ public final class SeatHistory {
         this.founders = List.copyOf(founders);
         amendments = List.of();
         seats = Collections.nCopies(founders.size(), SeatChanges.NONE);
-        generations = List.of(new Generation(0, 0, founders.size()));
+        generations = List.of(Generation.founding(founders.size()));
         digest = Accumulator.EMPTY_ROOT;
         proofBytes = 0;
         namedSince = new ConcurrentHashMap<>(0);
@@ -72,9 +73,8 @@ public final class SeatHistory {
         keysOf(change).forEach(key -> namedSince.merge(key, change.epoch(), Math::min));
 
         boolean addsASeat = change.member() == before.seats.size();
-        generations = addsASeat
-                ? followedBy(before.generations, before.generation().grownIn(change.epoch()))
-                : before.generations;
+        Generation next = before.generationAfter(change);
+        generations = next.equals(before.generation()) ? before.generations : followedBy(before.generations, next);
         SeatChanges seat = before.changesOf(change.member());
         var nodes = new HashMap<>(seat.nodes);
         for (SeatChange.Node node : change.nodes()) {
@@ -146,6 +146,28 @@ public final class SeatHistory {
         return generations.get(generations.size() - 1);
     }
 
+    /** What it would be after the next change. */
+    public Generation generationAfter(SeatChange next) {
+        if (next.vacates()) {
+            return generation().without(next.member(), next.epoch());
+        }
+        return next.member() == seats.size() ? generation().grownIn(next.epoch()) : generation();
+    }
+
+    /** The epoch from which the seat is vacant. Empty if it has a member, or has yet to be added. */
+    public OptionalInt departureOf(int seat) {
+        if (seat >= seats.size() || generation().hasSeat(seat)) {
+            return OptionalInt.empty();
+        }
+        List<SeatChange> holders = seats.get(seat).holders;
+        return OptionalInt.of(holders.get(holders.size() - 1).epoch());
+    }
+
+    /** The seat's present member, or the one that has left it. */
+    public Member lastHolderOf(int seat) {
+        return holderIn(departureOf(seat).orElse(epoch() + 1) - 1, seat);
+    }
+
     public Generation generationIn(int epoch) {
         int number = generations.size() - 1;
         while (generations.get(number).firstEpoch() > epoch) {
@@ -158,11 +180,6 @@ public final class SeatHistory {
     public @Nullable Generation generationOfView(long view) {
         int number = LeaderSchedule.generationOf(view);
         return number < generations.size() ? generations.get(number) : null;
-    }
-
-    /** The generation in which a group with these first nodes was founded or chartered, or the present one if that is yet to come. */
-    public Generation firstGenerationOf(Group first) {
-        return generations.get(Math.min(first.size() - founders.size(), generations.size() - 1));
     }
 
     /** For the present generation it is the present epoch. */
@@ -194,8 +211,9 @@ public final class SeatHistory {
         return epoch == 0 ? 0 : amendments.get(epoch - 1).height();
     }
 
+    /** By seat. A vacant one has a placeholder, with no rights and a key that verifies nothing. */
     public List<Member> membersIn(int epoch) {
-        return IntStream.range(0, generationIn(epoch).size())
+        return IntStream.range(0, generationIn(epoch).seatCount())
                 .mapToObj(member -> holderIn(epoch, member))
                 .toList();
     }
@@ -312,8 +330,22 @@ public final class SeatHistory {
         return keys;
     }
 
-    /** The keys of one node of the group with those first nodes, newest first. */
+    /** The keys of one node of the group with those first nodes, newest first. Where its member has left, that is a key which verifies nothing. */
     public List<KeyPeriod> keyPeriods(int group, int member, Group first) {
+        if (member < first.size() && !first.hasSeat(member)) {
+            return List.of(KeyPeriod.first(Member.NO_KEY));
+        }
+        List<KeyPeriod> held = keysHeld(group, member, first);
+        OptionalInt departure = departureOf(member);
+        return departure.isEmpty()
+                ? held
+                : Stream.concat(
+                                held.get(0).vacatedIn(departure.getAsInt()),
+                                held.stream().skip(1))
+                        .toList();
+    }
+
+    private List<KeyPeriod> keysHeld(int group, int member, Group first) {
         NodeHistory changed = changesOf(member).nodes.get(group);
         return changed == null
                 ? List.of(KeyPeriod.first(firstNodeOf(member, first).keys().signing()))
@@ -329,7 +361,7 @@ public final class SeatHistory {
     public int lastChangeOfNode(int group, int member) {
         for (int epoch = epoch(); epoch > 0; epoch--) {
             SeatChange change = amendments.get(epoch - 1).change();
-            if (change.member() == member && change.nodeIn(group) != null) {
+            if (change.member() == member && (change.vacates() || change.nodeIn(group) != null)) {
                 return epoch;
             }
         }
@@ -341,17 +373,19 @@ public final class SeatHistory {
         var nodes = new ArrayList<NodeEntry>();
         for (int member = 0; member < seats.size(); member++) {
             NodeHistory changed = seats.get(member).nodes.get(group);
-            nodes.add(changed != null ? changed.entry : firstNodeOf(member, first));
+            NodeEntry last = changed != null ? changed.entry : firstNodeOf(member, first);
+            nodes.add(generation().hasSeat(member) ? last : NodeEntry.NONE);
         }
-        return nodes.equals(first.nodes()) ? first : new Group(nodes);
+        var present = new Group(nodes, generation().mask());
+        return present.equals(first) ? first : present;
     }
 
     /** The founders' authority keys, and the signing keys of these groups. */
     Set<VerifyingKey> firstKeysWith(List<Group> firstGroups) {
         var keys = new HashSet<VerifyingKey>();
         founders.forEach(member -> keys.add(member.authority()));
-        firstGroups.forEach(
-                group -> group.nodes().forEach(node -> keys.add(node.keys().signing())));
+        firstGroups.forEach(group ->
+                group.presentNodes().forEach(node -> keys.add(node.keys().signing())));
         return keys;
     }
 
@@ -374,7 +408,13 @@ public final class SeatHistory {
                 change.epoch() == epoch() + 1,
                 "it would begin epoch " + change.epoch() + ", and the next is " + (epoch() + 1));
         require(change.member() <= seats.size(), "there is no such seat");
-        require(change.member() < Group.MAX_SIZE, "an exchange can have no more than 31 members");
+        require(departureOf(change.member()).isEmpty(), "the seat's member has left, and a seat is never filled again");
+        if (change.vacates()) {
+            require(change.member() < seats.size(), "there is no such seat");
+            require(generation().size() > Group.MIN_SIZE, "an exchange needs at least 4 members");
+            return;
+        }
+        require(change.member() < Group.MAX_SIZE, "an exchange can have no more than 31 seats, vacant ones included");
         Member before = change.member() < seats.size() ? holderIn(epoch(), change.member()) : null;
         require(
                 before != null

@@ -107,7 +107,7 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThatThrownBy(() -> ofNine.verifyQuorum(0, votes(ten, Phase.ATTEST, Leaf.of(0, old), List.of(0, 1, 4))))
                 .hasMessageContaining("not a member");
         assertThatThrownBy(() -> ofNine.verifyQuorum(0, certificate(ten, old, quorumOf(ten))))
-                .hasMessageContaining("more members than the roster has");
+                .hasMessageContaining("a later generation than the roster");
     }
 
     @Test
@@ -154,7 +154,7 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(withGroup.generationOfKeys(1, withGroup.keyEpoch(1))).isEqualTo(five.generation());
         assertThatThrownBy(() -> verifierOf(withGroup)
                         .verifyQuorum(1, votes(five, Phase.PREPARE, new Leaf(1, 0, 1, five.exchange()), QUORUM)))
-                .hasMessageContaining("fewer members than the group began with");
+                .hasMessageContaining("older than the group's charter");
     }
 
     @Test
