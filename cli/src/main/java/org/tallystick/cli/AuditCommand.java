@@ -137,7 +137,7 @@ final class AuditCommand implements Callable<Integer> {
             }
             Roster roster = client.roster();
             int exitCode = conclude(
-                    "the " + roster.members().size() + " members of " + roster.name(),
+                    "the " + roster.generation().size() + " members of " + roster.name(),
                     "Each member served all of that, and all copies are the same.");
             for (Topic topic : closed) {
                 System.out.println("NOT AUDITED  " + topic.name() + ", which " + member + "/" + app.name()

@@ -3,7 +3,6 @@ package org.tallystick.cli;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.config.CharterFile;
 import org.tallystick.config.PublicFiles;
@@ -66,11 +65,13 @@ final class GroupCommand {
                     Path authorityFile,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
         Roster roster = RosterFile.read(rosterFile);
-        Charter draft = CharterFile.read(file);
+        Charter draft = CharterFile.read(file).draftFor(roster);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
-        if (draft.group().size() != roster.members().size()
-                || !draft.group().node(member).equals(PublicFiles.readNode(mine, draft.number()))) {
+        if (draft.group().size() != roster.generation().size()
+                || !draft.group()
+                        .node(roster.generation().placeOf(member))
+                        .equals(PublicFiles.readNode(mine, draft.number()))) {
             throw new CommandException(
                     "The draft does not have " + mine + " in the place of " + roster.memberName(member)
                             + ", so nothing was signed. Send that file again to whoever assembled it, and tell the other members.");
@@ -98,12 +99,12 @@ final class GroupCommand {
                             description = "The folder to write group-N.json into.")
                     Path folder) {
         Roster roster = RosterFile.read(rosterFile);
-        Charter draft = CharterFile.read(file);
+        Charter draft = CharterFile.read(file).draftFor(roster);
         var signatures = new TreeMap<Integer, Signature>();
         files.stream()
                 .map(each -> CharterFile.readSignature(each, roster, draft))
                 .forEach(signed -> signatures.put(signed.member(), signed.signature()));
-        List<Integer> missing = IntStream.range(0, roster.members().size())
+        List<Integer> missing = roster.seats()
                 .boxed()
                 .filter(member -> !signatures.containsKey(member))
                 .toList();
@@ -112,7 +113,7 @@ final class GroupCommand {
                     + SafeText.memberNames(roster, missing) + ".");
         }
         Path out = NewFiles.require(CharterFile.pathIn(folder, draft.number()));
-        CharterFile.write(out, new Charter(draft.number(), draft.group(), List.copyOf(signatures.values())));
+        CharterFile.write(out, draft.with(List.copyOf(signatures.values())));
         System.out.println("Wrote " + out + ". Send it to every member, which then starts its new node.");
     }
 

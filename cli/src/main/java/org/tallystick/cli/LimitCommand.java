@@ -30,7 +30,7 @@ final class LimitCommand {
         for (Limit limit : Limit.values()) {
             table.add("(all members)", limit.label(), limit.describe(limits.limit(limit, "")));
         }
-        for (Member each : catalog.roster().members()) {
+        for (Member each : catalog.roster().presentMembers()) {
             String member = each.name();
             for (Limit limit : Limit.values()) {
                 if (limits.limit(limit, member) != limits.limit(limit, "")) {

@@ -21,9 +21,9 @@ final class MirrorOptions {
     List<MirrorAddress> parse(Roster roster) {
         List<MirrorAddress> all = mirrors.stream().map(MirrorAddress::parse).toList();
         for (MirrorAddress mirror : all) {
-            if (!roster.memberNames().contains(mirror.member())) {
+            if (!roster.presentNames().contains(mirror.member())) {
                 throw new CommandException("--mirror " + mirror + " names no member. The members are "
-                        + String.join(", ", roster.memberNames()) + ".");
+                        + String.join(", ", roster.presentNames()) + ".");
             }
         }
         return all;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Option;
 
@@ -71,11 +72,9 @@ final class ProfileOptions {
 
     /** One of several that share a long read, and so take turns at the members. */
     TallyClient connectAnother(ClientProfile profile, int number) {
-        int own = profile.credential().app().member();
-        return connect(
-                profile,
-                ClientOptions.DEFAULT.withHome(
-                        (own + number) % profile.roster().members().size()));
+        Generation members = profile.roster().generation();
+        int own = members.placeOf(profile.credential().app().member());
+        return connect(profile, ClientOptions.DEFAULT.withHome(members.seatAt((own + number) % members.size())));
     }
 
     private TallyClient connect(ClientProfile profile, ClientOptions usual) {
@@ -92,11 +91,11 @@ final class ProfileOptions {
     }
 
     static int memberNamed(Roster roster, String name) {
-        List<String> names = roster.memberNames();
+        List<String> names = roster.presentNames();
         if (!names.contains(name)) {
             throw new CommandException("The exchange " + roster.name() + " has no member " + name + ". Its members are "
                     + String.join(", ", names) + ".");
         }
-        return names.indexOf(name);
+        return roster.memberNames().indexOf(name);
     }
 }

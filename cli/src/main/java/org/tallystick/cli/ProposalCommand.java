@@ -115,7 +115,7 @@ final class ProposalCommand {
                     file + " holds no signed proposal or vote (" + e.getMessage() + "), so nothing was sent.");
         }
         try (GovernanceSource source = governance.open()) {
-            source.query(approved).value().ifPresent(motion -> SigningOptions.checkIfANewSeat(motion, source, false));
+            source.query(approved).value().ifPresent(motion -> SigningOptions.checkIfAResize(motion, source, false));
             SigningOptions.report(submit.apply(source.online()).join(), source);
         }
     }

@@ -87,10 +87,10 @@ final class ProposalText {
         return switch (state) {
             case APPROVED ->
                 "It has passed, but the roster has NOT changed yet"
-                        + (SeatChangeBuilder.newSeatIn(decision.motion(), catalog.roster())
-                                        .isPresent()
-                                ? ". The newcomer's nodes can now fetch the history, with \"joining\": true."
-                                : ", and the old keys still count.")
+                        + SeatChangeBuilder.resizeIn(decision.motion(), catalog.roster())
+                                .filter(change -> !change.vacates())
+                                .map(_ -> ". The newcomer's nodes can now fetch the history, with \"joining\": true.")
+                                .orElse(", and the old keys still count.")
                         + "\nBefore "
                         + time(decision.motion().expiresAtMillis()) + ", run: tally roster enact " + decision.number();
             case ENACTED ->

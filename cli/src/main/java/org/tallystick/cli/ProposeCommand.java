@@ -22,6 +22,7 @@ import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.governance.SetOwner;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
@@ -188,6 +189,28 @@ final class ProposeCommand {
             @Mixin ProposalOptions proposal) {
         MemberFile newcomer = MemberFile.read(file);
         proposal.propose((catalog, _) -> SeatChangeBuilder.seat(catalog.roster(), newcomer));
+    }
+
+    @Command(
+            description =
+                    "Vacate a member's seat for good, with or without its consent. It takes a quorum, and then `tally roster enact`.")
+    void leave(
+            @Parameters(paramLabel = "NAME", description = "The member that leaves. Its apps' credentials become void.")
+                    String leaver,
+            @Mixin ProposalOptions proposal) {
+        proposal.propose((catalog, _) -> SeatChangeBuilder.leave(catalog.roster(), leaver));
+    }
+
+    @Command(description = "Pass a former member's topic to a present one. It takes a quorum, and adds no reader.")
+    void owner(
+            @Parameters(index = "0", paramLabel = "TOPIC") String topic,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "MEMBER",
+                            description = "The new owner, against whose limits it will count.")
+                    String owner,
+            @Mixin ProposalOptions proposal) {
+        proposal.propose(new SetOwner(topic, owner));
     }
 
     @Command(description = "Change an agreed limit. It takes a quorum.")

@@ -148,7 +148,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         RecoveryPlan plan = review.plan();
         System.out.println("Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint());
         var table = new Table("MEMBER", "REPORT", "PROBLEM");
-        for (int member = 0; member < roster.members().size(); member++) {
+        for (int member : roster.seats().toArray()) {
             table.add(
                     roster.memberName(member),
                     plan.reporter(member)

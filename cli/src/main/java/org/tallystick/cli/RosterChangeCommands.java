@@ -62,27 +62,33 @@ final class RosterChangeCommands {
                 Enactment enactment = GovernanceSource.valueOf(
                         client.governance().read(this::enactmentIn).join());
                 SeatChange change = enactment.change();
-                if (change.addsASeatTo(client.roster())) {
-                    GrowthChecks.refuseOverlap(overlaps);
+                if (change.resizes(client.roster())) {
+                    ResizeChecks.refuseOverlap(overlaps);
                     boolean hasARival = client.governance()
                             .read(catalog ->
                                     !catalog.decisions().approvedSeats().allMatch(change::equals))
                             .join()
                             .value();
-                    GrowthChecks.ask(client, change).beforeEnacting(hasARival);
+                    ResizeChecks.ask(client, change).beforeEnacting(hasARival);
                 } else if (!overlaps && client.roster().epoch() < change.epoch()) {
                     RosterProgress.ask(client).requireComplete();
                 }
                 awaitEpoch(client, enactment);
-                Generation generation = client.roster().seatHistory().generationIn(change.epoch());
-                System.out.println("Epoch " + change.epoch() + " has begun, with "
-                        + (generation.firstEpoch() == change.epoch()
-                                ? generation.size() + " members and a new seat for "
-                                : "the change to the seat of ")
-                        + change.holder().name()
+                System.out.println("Epoch " + change.epoch() + " has begun, with " + newsOf(change, client.roster())
                         + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"
                         + " and `tally roster status` shows when the change is complete.");
             }
+        }
+
+        private static String newsOf(SeatChange change, Roster roster) {
+            Generation generation = roster.seatHistory().generationIn(change.epoch());
+            if (change.vacates()) {
+                return generation.size() + " members and without " + roster.lastNameOf(change.member());
+            }
+            return (generation.firstEpoch() == change.epoch()
+                            ? generation.size() + " members and a new seat for "
+                            : "the change to the seat of ")
+                    + change.holder().name();
         }
 
         private Enactment enactmentIn(Catalog catalog) {

@@ -111,15 +111,21 @@ final class RosterCommand {
                     Path mine) {
         RosterFile draft = RosterFile.readDraft(file);
         Roster roster = draft.roster();
-        System.out.println("Exchange " + roster.name() + ": " + roster.members().size() + " members, of which "
-                + roster.group(0).maxFaulty() + " may fail or lie. It has "
-                + SafeText.count(roster.groups().size(), "group") + ".");
+        System.out.println(
+                "Exchange " + roster.name() + ": " + roster.generation().size() + " members, of which "
+                        + roster.group(0).maxFaulty() + " may fail or lie. It has "
+                        + SafeText.count(roster.groups().size(), "group") + ".");
         System.out.println(
                 roster.diskGib() == Roster.NO_DISK_STATED
                         ? "It states no disk, so nothing keeps one member from filling the disks."
                         : LimitCommand.atFounding(roster));
         for (int member = 0; member < roster.members().size(); member++) {
-            print(draft, member);
+            if (roster.hasSeat(member)) {
+                print(draft, member);
+            } else {
+                System.out.println("\n" + roster.lastNameOf(member) + " left in epoch "
+                        + roster.seatHistory().departureOf(member).orElseThrow() + ", and its seat is vacant.");
+            }
         }
         if (mine != null) {
             MemberFile own = MemberFile.read(mine);

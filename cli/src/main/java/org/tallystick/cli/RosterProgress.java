@@ -71,11 +71,12 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         return nodes.stream().filter(node -> node.group() == group);
     }
 
-    /** Those that can vote, and have nothing left of the last change. */
-    long votersIn(int group) {
+    /** Those that can vote, have nothing left of the last change, and keep their seats in that generation. */
+    long votersIn(int group, Generation next) {
         var health = new GroupHealth(
                 roster.group(group), ExchangeStatus.answersOf(nodesOf(group).toList()));
         return nodesOf(group)
+                .filter(node -> next.hasSeat(node.member()))
                 .filter(node -> node.status() != null && health.countsOn(node.status()))
                 .filter(node -> counter(node, "recovery.awaited") <= 0 && (roster.epoch() == 0 || isDone(node)))
                 .count();
@@ -90,7 +91,8 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
 
     /**
      * How many liars the group's log is safe against. Today's may be enough to forge a lock of an earlier generation, or to make up its quorum
-     * with a node that is still in it. So each node that is not done takes one, down to the f of the oldest generation that it may be in.
+     * with a node that is still in it. So each node that is not done takes one, down to what the generations that it may be in bear. In
+     * those, each member that has left since counts as a liar.
      */
     int liarsBorneBy(int group) {
         Generation present = roster.generation();
@@ -102,8 +104,12 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         long oldestEpoch = unfinished.stream()
                 .mapToLong(node -> Math.max(0, counter(node, "roster.epoch")))
                 .reduce(present.firstEpoch() - 1L, Math::min);
-        int least = roster.seatHistory().generationIn((int) oldestEpoch).maxFaulty();
-        return Math.max(least, present.maxFaulty() - unfinished.size());
+        int least = roster.seatHistory().generations().stream()
+                .skip(roster.seatHistory().generationIn((int) oldestEpoch).number())
+                .mapToInt(then -> then.maxFaulty() - Integer.bitCount(then.mask() & ~present.mask()))
+                .min()
+                .orElseThrow();
+        return Math.max(0, Math.max(least, present.maxFaulty() - unfinished.size()));
     }
 
     static long counter(MemberStatus node, String name) {
@@ -181,11 +187,11 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
             return "It has never changed.";
         }
         Generation present = roster.generation();
-        boolean addedASeat = present.firstEpoch() == roster.epoch();
+        boolean wasResized = present.firstEpoch() == roster.epoch();
         if (isComplete()) {
             return "That change is complete"
                     + (nodes.stream().allMatch(this::isDone) ? " on every node." : ".")
-                    + (addedASeat
+                    + (wasResized
                             ? " Of the " + present.size() + " members, " + present.maxFaulty() + " may fail or lie."
                             : " The node keys that it retired count for nothing from now on.");
         }
@@ -196,7 +202,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                 .collect(Collectors.joining(", "));
         return "That change is NOT complete yet." + (unfinishedGroups().isEmpty() ? "" : " Approve no other.")
                 + " It awaits " + awaited
-                + (addedASeat
+                + (wasResized
                         ? ". `tally status` says how many faults each group bears meanwhile."
                         : ". Until then a retired key still counts as its seat, so keep it secret.");
     }

@@ -8,6 +8,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -60,13 +61,23 @@ final class SeatChangeBuilder {
                 byGroup(newcomer.nodes().subList(0, groups)));
     }
 
+    static List<Change> leave(Roster roster, String member) {
+        int seat = seatOf(roster, member);
+        if (roster.generation().size() == Group.MIN_SIZE) {
+            throw new CommandException("Nothing was proposed, because an exchange needs at least " + Group.MIN_SIZE
+                    + " members. Admit another first with `tally propose seat`, or give the seat of " + member
+                    + " to a successor with `tally propose member`.");
+        }
+        return List.of(new ChangeSeat(SeatChange.leaving(roster.epoch() + 1, seat)));
+    }
+
     static boolean isAskedBy(Motion motion) {
         return motion.changes().getFirst() instanceof ChangeSeat;
     }
 
-    /** Empty unless the motion would add the next seat to that roster. */
-    static Optional<SeatChange> newSeatIn(Motion motion, Roster roster) {
-        return motion.changes().getFirst() instanceof ChangeSeat(SeatChange change) && change.addsASeatTo(roster)
+    /** Empty unless the motion would be that roster's next change, and add or vacate a seat. */
+    static Optional<SeatChange> resizeIn(Motion motion, Roster roster) {
+        return motion.changes().getFirst() instanceof ChangeSeat(SeatChange change) && change.resizes(roster)
                 ? Optional.of(change)
                 : Optional.empty();
     }

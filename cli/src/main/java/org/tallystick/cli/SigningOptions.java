@@ -118,7 +118,7 @@ final class SigningOptions {
                         + ". Upgrade your nodes first, and then use the new release's `tally`.");
             }
         }
-        if (checkIfANewSeat(motion, source, overlaps) || !SeatChangeBuilder.isAskedBy(motion) || overlaps) {
+        if (checkIfAResize(motion, source, overlaps) || !SeatChangeBuilder.isAskedBy(motion) || overlaps) {
             return;
         }
         if (source instanceof GovernanceSource.Online(TallyClient client)) {
@@ -130,19 +130,19 @@ final class SigningOptions {
     }
 
     /** Returns whether it is one. What is signed without a network is checked when it is submitted. */
-    static boolean checkIfANewSeat(Motion motion, GovernanceSource source, boolean overlaps) {
+    static boolean checkIfAResize(Motion motion, GovernanceSource source, boolean overlaps) {
         if (!SeatChangeBuilder.isAskedBy(motion)) {
             return false;
         }
-        Optional<SeatChange> seat = source.query(catalog -> SeatChangeBuilder.newSeatIn(motion, catalog.roster()))
+        Optional<SeatChange> seat = source.query(catalog -> SeatChangeBuilder.resizeIn(motion, catalog.roster()))
                 .value();
         if (seat.isPresent()) {
-            GrowthChecks.refuseOverlap(overlaps);
+            ResizeChecks.refuseOverlap(overlaps);
             if (source instanceof GovernanceSource.Online(TallyClient client)) {
-                GrowthChecks.ask(client, seat.get()).beforeApproving();
+                ResizeChecks.ask(client, seat.get()).beforeApproving();
             } else {
                 System.err.println(
-                        "Submit this yourself. `tally proposal submit` checks that the exchange is ready to grow.");
+                        "Submit this yourself. `tally proposal submit` checks that the exchange is ready for it.");
             }
         }
         return seat.isPresent();

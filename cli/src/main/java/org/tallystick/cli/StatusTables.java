@@ -142,7 +142,7 @@ final class StatusTables {
                     votes(node, status),
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
-                    peers + "/" + (roster.members().size() - 1),
+                    peers + "/" + (roster.generation().size() - 1),
                     status.partitions(),
                     node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
                     status.leaderChanges(),

@@ -185,7 +185,7 @@ final class TopicDescription {
                 .skip(roster.group(group).maxFaulty())
                 .findFirst()
                 .flatMap(view -> Optional.ofNullable(roster.seatHistory().generationOfView(view))
-                        .map(generation -> roster.memberName(generation.leader(partition, view))))
+                        .map(generation -> roster.lastNameOf(generation.leader(partition, view))))
                 .orElse(null);
     }
 }

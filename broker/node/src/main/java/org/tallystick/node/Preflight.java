@@ -159,7 +159,7 @@ public final class Preflight {
 
     /** A group whose nodes all have one host is one party's, so nobody in it has a rival to fear. */
     static void requireHeap(NodeConfig config, int groups, long heapBytes) {
-        long hosts = config.seat().group().nodes().stream()
+        long hosts = config.seat().group().presentNodes().stream()
                 .map(node -> node.peerAddress().host())
                 .distinct()
                 .count();

@@ -33,6 +33,9 @@ public final class CharterFile {
 
     public static void write(Path file, Charter charter) {
         ObjectNode json = JsonFile.newObject().put("group", charter.number());
+        if (charter.generation() > 0) {
+            json.put("generation", charter.generation());
+        }
         ArrayNode nodes = json.putArray("nodes");
         charter.group().nodes().forEach(node -> nodes.add(PublicFiles.toJson(node)));
         ArrayNode signatures = json.putArray("signatures");
@@ -51,7 +54,7 @@ public final class CharterFile {
                 throw in.wrong(
                         "signature",
                         "is not that of " + roster.memberName(signed.member())
-                                + " for this charter. Ask that member which draft it signed");
+                                + " for this charter. Ask that member which draft it signed, and whether its roster is up to date");
             }
             return signed;
         });
@@ -60,6 +63,7 @@ public final class CharterFile {
     private static Charter parse(JsonSection in) {
         return new Charter(
                 in.integer("group", 1, Integer.MAX_VALUE),
+                in.has("generation") ? in.integer("generation", 1, 255) : 0,
                 new Group(in.sections("nodes", PublicFiles::parseNode)),
                 in.sections("signatures", entry -> new Signature(entry.hex("signature", Signature.BYTES))));
     }

@@ -163,10 +163,9 @@ public final class JsonSection {
 
     /** The number of the member whom the setting names. */
     public int member(String name, Roster roster) {
-        List<String> members = roster.memberNames();
-        int member = members.indexOf(text(name));
-        if (member < 0) {
-            throw wrong(name, "must be one of the roster's members: " + String.join(", ", members));
+        int member = roster.memberNames().indexOf(text(name));
+        if (!roster.hasSeat(member)) {
+            throw wrong(name, "must be one of the roster's members: " + String.join(", ", roster.presentNames()));
         }
         return member;
     }

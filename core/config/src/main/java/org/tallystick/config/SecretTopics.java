@@ -38,6 +38,6 @@ public record SecretTopics(String names, String owner) {
     }
 
     public boolean describes(Topic topic) {
-        return topic.isEncrypted() && topic.owner().equals(owner);
+        return topic.isEncrypted() && topic.creator().equals(owner);
     }
 }

@@ -60,6 +60,7 @@ final class PortChecks {
         List<CompletableFuture<Boolean>> knocks = IntStream.range(0, seat.size())
                 .mapToObj(member -> CompletableFuture.supplyAsync(
                         () -> member == seat.member()
+                                || !seat.roster().hasSeat(member)
                                 || isTaken(seat.group().node(member).peerAddress()),
                         Thread::startVirtualThread))
                 .toList();
@@ -69,10 +70,10 @@ final class PortChecks {
                         + seat.group().node(member).peerAddress())
                 .toList();
         if (silent.isEmpty()) {
-            return List.of(
-                    Finding.ok("peers", "The peer ports of all " + (seat.size() - 1) + " other members answer."));
+            return List.of(Finding.ok(
+                    "peers", "The peer ports of all " + (seat.generation().size() - 1) + " other members answer."));
         }
-        boolean hasQuorum = seat.size() - silent.size() >= seat.quorum();
+        boolean hasQuorum = seat.generation().size() - silent.size() >= seat.quorum();
         return List.of(new Finding(
                 hasQuorum ? Finding.Verdict.WARNING : Finding.Verdict.PROBLEM,
                 "peers",

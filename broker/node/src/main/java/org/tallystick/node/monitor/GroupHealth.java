@@ -74,8 +74,8 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     /** The verdict, and what it rests on. */
     public String describe() {
         int voters = voters().size();
-        String count =
-                voters + " of " + group.size() + " members can vote, and publishing needs " + group.quorum() + ".";
+        String count = voters + " of " + group.memberCount() + " members can vote, and publishing needs "
+                + group.quorum() + ".";
         if (isCertifying()) {
             return count + (needsNoLiar() ? "" : " If some of them only say so, it takes a publish to show it.");
         }
@@ -132,7 +132,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
 
     /** The members whose apps the group refuses for their share of its disks. It takes the word of more than f nodes. */
     public List<Integer> membersWithFullShares() {
-        return IntStream.range(0, group.size())
+        return group.seats()
                 .filter(member -> answers.stream()
                                 .filter(node -> isShareFull(node, member))
                                 .count()
@@ -160,7 +160,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
 
     /** Unless most members agree, nothing shows whose is wrong. */
     public boolean hasAStrayClock(NodeStatus node) {
-        return able().contains(node) && !countsOn(node) && 2 * voters().size() > group.size();
+        return able().contains(node) && !countsOn(node) && 2 * voters().size() > group.memberCount();
     }
 
     /** By its own word. */

@@ -119,7 +119,7 @@ public final class RecoveryFolder {
     }
 
     List<Integer> membersWith(Kind kind) {
-        return IntStream.range(0, roster.members().size())
+        return roster.seats()
                 .filter(member -> Files.exists(existing(member, kind)))
                 .boxed()
                 .toList();

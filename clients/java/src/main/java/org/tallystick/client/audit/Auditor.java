@@ -21,7 +21,6 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.ProvenRecoveries;
 import org.tallystick.ledger.audit.AuditReport;
@@ -372,7 +371,7 @@ public final class Auditor {
     }
 
     List<Integer> membersFor(AuditedLog log) {
-        return IntStream.range(0, roster().members().size())
+        return roster().seats()
                 .filter(member -> onlyMember == null || member == onlyMember)
                 .filter(member -> !silent.containsKey(new Node(log.group(), member)))
                 .boxed()

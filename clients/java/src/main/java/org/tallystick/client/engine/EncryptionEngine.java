@@ -128,7 +128,7 @@ public final class EncryptionEngine {
             throw new ClientException(
                     Failure.NO_EFFECT,
                     "No key was handed out: after a recovery, stating the readers takes the authority key of "
-                            + topic.owner() + ", and `tally topic readers`.");
+                            + topic.creator() + ", and `tally topic readers`.");
         }
     }
 
@@ -147,12 +147,12 @@ public final class EncryptionEngine {
     public CompletableFuture<Topic> setReaders(String name, AppSet readers) {
         return find(name)
                 .thenCompose(topic -> {
-                    if (!topic.isEncrypted() || !topic.owner().equals(admin.member())) {
+                    if (!topic.isEncrypted() || !topic.creator().equals(admin.member())) {
                         throw new ClientException(
                                 Failure.NO_EFFECT,
                                 "Nothing has changed: "
                                         + (topic.isEncrypted()
-                                                ? "only " + topic.owner() + " says who reads " + name + "."
+                                                ? "only " + topic.creator() + " says who reads " + name + "."
                                                 : name + " is not encrypted. See `tally propose access`."));
                     }
                     return withCatalog(catalog -> nextGrant(writerIn(catalog, readers), topic, catalog))

@@ -253,8 +253,8 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
                 .setName(name)
                 .setTopicId(idOf(topic, isTwin))
                 .setIsInternal(isTwin
-                        || name.equals(Register.topicOf(topic.owner()))
-                        || name.equals(Register.briefTopicOf(topic.owner())))
+                        || name.equals(Register.topicOf(topic.creator()))
+                        || name.equals(Register.briefTopicOf(topic.creator())))
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)

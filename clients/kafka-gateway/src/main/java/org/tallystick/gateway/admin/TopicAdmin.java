@@ -128,7 +128,7 @@ public final class TopicAdmin {
         CreateTopic command = commandOf(asked, app.policy(), user);
         var result = new CreatableTopicResult()
                 .setNumPartitions(command.partitionCount())
-                .setReplicationFactor((short) app.client().roster().members().size())
+                .setReplicationFactor((short) app.client().roster().generation().size())
                 .setErrorMessage(null);
         CompletableFuture<Boolean> existed = TopicSafeguards.applyTo(command, asked, app)
                 .thenCompose(safe -> dryRun != null

@@ -49,7 +49,7 @@ final class FirstKeys {
      * @param logged completes if the batch is logged, which shows that there is a key
      */
     CompletableFuture<Boolean> onBatchFor(Topic topic, String user, CompletableFuture<?> logged) {
-        if (!topic.isEncrypted() || !topic.owner().equals(app.member()) || !app.hasItsMembersSecret()) {
+        if (!topic.isEncrypted() || !topic.creator().equals(app.member()) || !app.hasItsMembersSecret()) {
             return CompletableFuture.completedFuture(false);
         }
         var next = new CompletableFuture<Boolean>();

@@ -43,6 +43,7 @@ class MovedRetriesTest implements MovedRetries.Store {
             false,
             false,
             "customs",
+            "customs",
             new Access(AppSet.NOBODY, AppSet.NOBODY),
             false);
 

@@ -24,6 +24,7 @@ class ProducerStateTest {
             false,
             false,
             "customs",
+            "customs",
             Access.OPEN,
             false);
 

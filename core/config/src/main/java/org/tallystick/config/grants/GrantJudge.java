@@ -56,7 +56,7 @@ public record GrantJudge(Roster roster, String member, Set<Member> trustedAuthor
     /** Those that the owner has signed, newest first. */
     public List<TopicGrants.Grant> trustedGrants(TopicGrants view) {
         Topic topic = view.topic();
-        NavigableMap<Integer, MemberKey> ownerKeys = trustedKeysOf(topic.owner(), view.members());
+        NavigableMap<Integer, MemberKey> ownerKeys = trustedKeysOf(topic.creator(), view.members());
         var trusted = new ArrayList<TopicGrants.Grant>(1);
         for (TopicGrants.Grant grant : view.grants()) {
             TopicKeyId id = grant.terms().keyId();
@@ -79,7 +79,7 @@ public record GrantJudge(Roster roster, String member, Set<Member> trustedAuthor
         AppSet readers = grant.readers();
         return grant.holders().contains(holder)
                 && (readers.includes(holder, app)
-                        || (holder.equals(topic.owner()) && readers.members().noneMatch(holder::equals)));
+                        || (holder.equals(topic.creator()) && readers.members().noneMatch(holder::equals)));
     }
 
     /**
@@ -117,7 +117,7 @@ public record GrantJudge(Roster roster, String member, Set<Member> trustedAuthor
 
     /** In a second governance log, which a quorum could certify, the same ID may be that of another name or owner. */
     static Encodable identityOf(Topic topic) {
-        return out -> out.string(topic.name()).string(topic.owner()).u32(topic.firstPartition());
+        return out -> out.string(topic.name()).string(topic.creator()).u32(topic.firstPartition());
     }
 
     /** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */

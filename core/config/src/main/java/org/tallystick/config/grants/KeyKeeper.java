@@ -152,7 +152,7 @@ public final class KeyKeeper {
             if (view == null || !view.grants().isEmpty()) {
                 return refuse(query, KeyRefusal.UNKNOWN);
             }
-            return view.topic().owner().equals(member)
+            return view.topic().creator().equals(member)
                             && view.topic().access().readers().equals(query.readers())
                             && now.isSinceTheLastRecovery(query.topic())
                     ? new ToClient.WrittenGrant(query.id(), writer.next(view, random.nextLong(), wrapper))

@@ -15,6 +15,7 @@ public sealed interface Change extends Encodable
                 SetRetention,
                 SetLevel,
                 SetLimit,
+                SetOwner,
                 SetAppRate,
                 SetAppBytes,
                 SetCreators,
@@ -46,6 +47,7 @@ public sealed interface Change extends Encodable
             case SetAccess.TYPE -> SetAccess.read(in);
             case SetRetention.TYPE -> SetRetention.read(in);
             case SetLevel.TYPE -> SetLevel.read(in);
+            case SetOwner.TYPE -> SetOwner.read(in);
             case SetLimit.TYPE -> SetLimit.read(in);
             case SetAppBytes.TYPE -> SetAppBytes.read(in);
             case SetAppRate.TYPE -> SetAppRate.read(in);

@@ -1,11 +1,10 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -19,7 +18,6 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.ledger.roster.SeatHistory;
 
 /**
  * Asks for the roster's next epoch. It is alone in its motion, and passing that changes nothing yet: an {@link Enactment}
@@ -36,6 +34,8 @@ public record ChangeSeat(SeatChange change) implements Change {
 
     /** It is no member's name, so that a newcomer's is always shown. */
     private static final String NONE = "(none)";
+
+    private static final int NAMES_SHOWN = 5;
 
     @Override
     public String subject() {
@@ -59,8 +59,7 @@ public record ChangeSeat(SeatChange change) implements Change {
         if (objection != null) {
             return ChangeEffect.impossible(objection);
         }
-        boolean resizes = change.vacates() || change.addsASeatTo(roster);
-        return ChangeEffect.of(null, resizes ? resizeOf(catalog) : differencesFrom(roster), () -> {});
+        return ChangeEffect.of(null, change.resizes(roster) ? resizeOf(catalog) : differencesFrom(roster), () -> {});
     }
 
     private @Nullable String objectionIn(Roster roster) {
@@ -73,7 +72,7 @@ public record ChangeSeat(SeatChange change) implements Change {
                 .anyMatch(node -> node.group() >= roster.groups().size())) {
             return "it names a group that the exchange does not have";
         }
-        if (change.vacates() || change.addsASeatTo(roster)) {
+        if (change.resizes(roster)) {
             return null;
         }
         List<Integer> rekeyed = change.nodes().stream()
@@ -95,15 +94,19 @@ public record ChangeSeat(SeatChange change) implements Change {
         Roster roster = catalog.roster();
         Generation before = roster.generation();
         Generation after = roster.seatHistory().generationAfter(change);
-        String name = change.holder().name();
         var lines = new ArrayList<Difference>();
         add(lines, "the roster's epoch, once this is enacted", roster.epoch(), change.epoch());
         add(lines, "the number of members", before.size(), after.size());
         add(lines, "the quorum", before.quorum(), after.quorum());
         add(lines, "the members that may fail or lie", before.maxFaulty(), after.maxFaulty());
-        add(lines, "the holder of seat " + change.member(), NONE, name);
-        add(lines, "the authority key of " + name, NONE, change.holder().authority());
-        change.nodes().forEach(node -> addNode(lines, null, node));
+        if (change.vacates()) {
+            addDeparture(lines, catalog);
+        } else {
+            String name = change.holder().name();
+            add(lines, "the holder of seat " + change.member(), NONE, name);
+            add(lines, "the authority key of " + name, NONE, change.holder().authority());
+            change.nodes().forEach(node -> addNode(lines, null, node));
+        }
         for (Limit limit : Limit.values()) {
             add(
                     lines,
@@ -111,34 +114,52 @@ public record ChangeSeat(SeatChange change) implements Change {
                     limit.describe(catalog.rules().limit(limit, "")),
                     limit.describe(catalog.rules().limitAmong(after.size(), limit, "")));
         }
-        if (after.maxFaulty() > before.maxFaulty()) {
-            lastEpochWithProofsByAtMost(after.maxFaulty(), roster.seatHistory())
-                    .ifPresent(epoch -> add(
-                            lines,
-                            "receipts and exports from before epoch " + (epoch + 1) + " that have no later anchor",
-                            "valid",
-                            "valid, but not conclusive unless more than " + after.maxFaulty()
-                                    + " of their signers' keys are in use."
-                                    + " Run `tally anchor` on them before this is enacted"));
+        int weakened = lastEpochNeedingAnchorsIn(roster.supposing(change));
+        if (weakened > lastEpochNeedingAnchorsIn(roster)) {
+            add(
+                    lines,
+                    "receipts and exports from before epoch " + (weakened + 1) + " that have no later anchor",
+                    "valid",
+                    "valid, but not conclusive unless more than " + after.maxFaulty()
+                            + " of their signers' keys are in use."
+                            + " Run `tally anchor` on them before this is enacted");
         }
         return lines;
     }
 
-    /** So many liars could have made such a proof. Any change that lists a node is taken to retire a key that has signed. */
-    private static OptionalInt lastEpochWithProofsByAtMost(int signers, SeatHistory history) {
-        var changedSince = new BitSet();
-        for (int epoch = history.epoch(); epoch >= 0; epoch--) {
-            Generation then = history.generationIn(epoch);
-            if (then.quorum() - changedSince.get(0, then.size()).cardinality() <= signers) {
-                return OptionalInt.of(epoch);
-            }
-            SeatChange began =
-                    epoch == 0 ? null : history.amendments().get(epoch - 1).change();
-            if (began != null && !began.nodes().isEmpty()) {
-                changedSince.set(began.member());
-            }
+    private static int lastEpochNeedingAnchorsIn(Roster roster) {
+        return IntStream.range(0, roster.groups().size())
+                .map(roster::lastEpochNeedingAnchors)
+                .max()
+                .orElseThrow();
+    }
+
+    private void addDeparture(List<Difference> lines, Catalog catalog) {
+        String name = catalog.roster().memberName(change.member());
+        add(lines, "the holder of seat " + change.member(), name, NONE);
+        add(lines, "the credentials of " + name, "valid", "void");
+        int topics = catalog.topicTable().heldBy(name).topics();
+        if (topics > 0) {
+            add(
+                    lines,
+                    "the owner of " + topics + (topics == 1 ? " topic" : " topics"),
+                    name,
+                    NONE + ", until `tally propose owner` names one");
         }
-        return OptionalInt.empty();
+        List<String> keyless = catalog.keys().topicsWithAKeyAt(name);
+        if (!keyless.isEmpty()) {
+            add(
+                    lines,
+                    "publishing to the encrypted topics whose key " + name + " holds (" + abridged(keyless) + ")",
+                    "open",
+                    "closed until their owners run `tally topic readers`, and for good if they are its own");
+        }
+    }
+
+    private static String abridged(List<String> names) {
+        return names.size() <= NAMES_SHOWN
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, NAMES_SHOWN)) + " and " + (names.size() - NAMES_SHOWN) + " more";
     }
 
     private List<Difference> differencesFrom(Roster roster) {

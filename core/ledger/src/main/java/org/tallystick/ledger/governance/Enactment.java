@@ -143,7 +143,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
 
     /** Why it would have no effect in a batch of that level and time, or null if it would have one. */
     public @Nullable String objectionIn(Roster roster, int level, long timeMillis) {
-        if (!LevelRule.ADDED_SEATS.holdsAt(level) && (change().vacates() || change().addsASeatTo(roster))) {
+        if (!LevelRule.ADDED_SEATS.holdsAt(level) && change().resizes(roster)) {
             return ChangeSeat.NEEDS_FOURTH_LEVEL;
         }
         try {

@@ -3,7 +3,7 @@ package org.tallystick.ledger.governance;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Roster;
 
-/** The limits that hold until a quorum changes them. All the members' shares together fit the disk that the roster states (P9), so they shrink as seats are added. */
+/** The limits that hold until a quorum changes them. All the members' shares together fit the disk that the roster states (P9), so they shrink as seats are added. They do not rise when a member leaves, since its messages stay. */
 public final class FoundingLimits {
     private static final long GIB = 1024L * Limits.MIB;
 
@@ -22,7 +22,8 @@ public final class FoundingLimits {
         return of(limit, roster, roster.generation().size());
     }
 
-    static long of(Limit limit, Roster roster, int members) {
+    static long of(Limit limit, Roster roster, int present) {
+        int members = Math.max(present, roster.seatHistory().mostMembers());
         if (roster.diskGib() == Roster.NO_DISK_STATED) {
             return limit.atFounding();
         }

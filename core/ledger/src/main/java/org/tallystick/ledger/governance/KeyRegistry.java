@@ -148,6 +148,21 @@ public final class KeyRegistry {
                         || isOld(last.before().announcementsOf(member)));
     }
 
+    /** The names of the encrypted topics whose last grant is wrapped for the member, in order. */
+    List<String> topicsWithAKeyAt(String member) {
+        return entries.values().stream()
+                .filter(entry -> !entry.grants.isEmpty()
+                        && entry.grants
+                                .get(entry.grants.size() - 1)
+                                .terms()
+                                .holders()
+                                .contains(member))
+                .map(entry -> entry.topic.name())
+                .filter(name -> catalog.topic(name).isPresent())
+                .sorted()
+                .toList();
+    }
+
     /** Whether the member's next grants too will be wrapped for a secret that profiles used to hold. */
     public boolean hasAnOldSecret(String member) {
         return isOld(announcementsOf(member));
@@ -214,7 +229,7 @@ public final class KeyRegistry {
                 || !catalog.topicTable().isPlaced(topic)) {
             return "there is no such encrypted topic";
         }
-        String owner = topic.owner();
+        String owner = topic.creator();
         if (catalog.roster().memberNames().indexOf(owner) != app.member() || isRevoked(owner, app)) {
             return "only " + owner + " hands out the keys of its topic";
         }

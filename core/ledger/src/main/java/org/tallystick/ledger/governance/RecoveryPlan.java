@@ -4,7 +4,6 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -73,7 +72,7 @@ public record RecoveryPlan(
 
     /** The members whose reports it does without. */
     public List<Integer> missingIn(Roster roster) {
-        return IntStream.range(0, roster.members().size())
+        return roster.seats()
                 .filter(member -> reporter(member).isEmpty())
                 .boxed()
                 .toList();

@@ -42,6 +42,7 @@ public final class RecoveryWitnesses {
     public @Nullable SignedRecovery provenAfter(int number, Roster roster) {
         byMember.values()
                 .removeIf(shown -> shown.recovery.bases().number() <= number
+                        || roster.hasLeft(shown.member)
                         || shown.keyEpoch != roster.keyEpoch(group, shown.member));
         List<Shown> latestFirst = byMember.values().stream()
                 .sorted(Comparator.comparingInt(

@@ -24,7 +24,7 @@ public record SetAccess(String topic, Right right, AppSet apps) implements Chang
                 apps.members(),
                 () -> catalog.withTopic(topic, found -> {
                     if (right == Right.READ && found.isEncrypted()) {
-                        return ChangeEffect.impossible("the topic is encrypted, so only " + found.owner()
+                        return ChangeEffect.impossible("the topic is encrypted, so only " + found.creator()
                                 + " can change its readers, with `tally topic readers`");
                     }
                     AppSet before = found.access().of(right);

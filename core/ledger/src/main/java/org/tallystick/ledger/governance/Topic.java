@@ -11,7 +11,8 @@ import org.tallystick.ledger.log.Retention;
  * @param createdAtHeight the height of the governance batch that created it
  * @param checksSignatures see {@link CreateTopic}
  * @param isCompacted likewise
- * @param owner the name of the member that it counts against
+ * @param creator the name of its first owner. Only that member ever hands out the keys of an encrypted topic
+ * @param owner the name of the member that it counts against. It is the creator, unless that has left
  * @param isDeleted if so, it is closed to all and keeps nothing. Its name stays taken for ever.
  */
 public record Topic(
@@ -22,6 +23,7 @@ public record Topic(
         boolean checksSignatures,
         boolean isCompacted,
 
+        String creator,
         String owner,
         Access access,
         boolean isDeleted)
@@ -30,9 +32,9 @@ public record Topic(
         placements = List.copyOf(placements);
     }
 
-    /** True unless its name is in its owner's namespace. Others rely on such a topic as on their own, so the owner has no say of its own. */
+    /** True unless its name is in its creator's namespace. Others rely on such a topic as on their own, so the owner has no say of its own. */
     public boolean isCommon() {
-        return !name.startsWith(owner + ".");
+        return !name.startsWith(creator + ".");
     }
 
     /** Its terms in words, such as "3 partitions and retention 30d, for the publishers customs and the readers customs". */
@@ -47,7 +49,7 @@ public record Topic(
     /** Advice for an app that lacks this right. The quorum is given in words. */
     public String howToGet(Right right, String quorum) {
         return right == Right.READ && isEncrypted()
-                ? "Only " + owner + " can grant that, with `tally topic readers`."
+                ? "Only " + creator + " can grant that, with `tally topic readers`."
                 : quorum + " can grant that. Any member can propose it with `tally propose access`.";
     }
 
@@ -64,11 +66,26 @@ public record Topic(
         return with(placements, changed, access, isDeleted);
     }
 
+    Topic passedTo(String heir) {
+        return new Topic(
+                name,
+                placements,
+                createdAtHeight,
+                retention,
+                checksSignatures,
+                isCompacted,
+                creator,
+                heir,
+                access,
+                isDeleted);
+    }
+
     Topic deleted() {
         return with(placements, Retention.SHORTEST, Access.CLOSED, true);
     }
 
     private Topic with(List<Placement> layout, Retention kept, Access rights, boolean isGone) {
-        return new Topic(name, layout, createdAtHeight, kept, checksSignatures, isCompacted, owner, rights, isGone);
+        return new Topic(
+                name, layout, createdAtHeight, kept, checksSignatures, isCompacted, creator, owner, rights, isGone);
     }
 }

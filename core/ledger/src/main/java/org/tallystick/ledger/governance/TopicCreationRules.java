@@ -83,7 +83,7 @@ public final class TopicCreationRules {
     /** What comes of the command as an app's own record. An objection says who could grant it. */
     public static ChangeEffect byApp(CreateTopic command, AppId app, Catalog catalog) {
         Roster roster = catalog.roster();
-        if (app.member() >= roster.members().size()) {
+        if (!roster.hasSeat(app.member())) {
             return ChangeEffect.impossible("there is no such member");
         }
         String member = roster.memberName(app.member());
@@ -256,6 +256,7 @@ public final class TopicCreationRules {
         }
         return catalog.decisions()
                 .pendingChanges()
+                .filter(change -> !change.vacates())
                 .map(change -> change.holder().name())
                 .filter(holder -> !catalog.has(LevelRule.PENDING_KEYS_CLOSE_NO_NAMES)
                         || !catalog.roster().memberNames().contains(holder))

@@ -72,7 +72,7 @@ public record TopicGrants(Topic topic, boolean hasSecretOrder, Members members, 
     public boolean givesTheSameKeysAs(TopicGrants other, String member) {
         return members.recovery == other.members.recovery
                 && members.roster.memberNames().equals(other.members.roster.memberNames())
-                && members.announcementsOf(topic.owner()).equals(other.members.announcementsOf(topic.owner()))
+                && members.announcementsOf(topic.creator()).equals(other.members.announcementsOf(topic.creator()))
                 && members.announcementsOf(member).equals(other.members.announcementsOf(member))
                 && progress().equals(other.progress());
     }

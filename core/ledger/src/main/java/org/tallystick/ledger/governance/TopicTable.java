@@ -143,6 +143,7 @@ final class TopicTable {
                         command.checksSignatures(),
                         command.isCompacted(),
                         owner,
+                        owner,
                         command.accessFor(owner),
                         false));
     }
@@ -209,6 +210,12 @@ final class TopicTable {
     private void count(Placement placement, String owner) {
         for (int group : placement.groups()) {
             partitionsByGroup[group] += placement.countIn(group);
+        }
+        charge(placement, owner);
+    }
+
+    private void charge(Placement placement, String owner) {
+        for (int group : placement.groups()) {
             partitionsByOwner.merge(new OwnerInGroup(owner, group), placement.countIn(group), Integer::sum);
         }
         holdings.put(owner, heldBy(owner).plusPartitions(placement.partitionCount()));
@@ -231,8 +238,14 @@ final class TopicTable {
     void change(String name, long height, UnaryOperator<Topic> change) {
         TopicHistory history = named(name).orElseThrow();
         if (!history.latest().isDeleted()) {
+            String ownerBefore = history.latest().owner();
             history.add(height, change.apply(history.latest()));
             Topic topic = history.latest();
+            if (!topic.owner().equals(ownerBefore)) {
+                // The former owner's name never comes back, so nothing asks for its holdings again.
+                holdings.put(topic.owner(), heldBy(topic.owner()).plusTopic(topic.isCommon()));
+                planned(topic).placements().forEach(placement -> charge(placement, topic.owner()));
+            }
             if (topic.isDeleted()) {
                 holdings.put(topic.owner(), heldBy(topic.owner()).afterDeleting(topic));
                 for (Placement placement : planned(topic).placements()) {

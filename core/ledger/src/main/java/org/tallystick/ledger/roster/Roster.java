@@ -239,7 +239,7 @@ public final class Roster {
 
     /** True if the seat is vacant. */
     public boolean hasLeft(int seat) {
-        return seatHistory.departureOf(seat).isPresent();
+        return seat < members.size() && !hasSeat(seat);
     }
 
     public List<Group> groups() {
@@ -287,6 +287,36 @@ public final class Roster {
                 .orElseThrow();
     }
 
+    /** Those of the group's seats in that epoch whose nodes have retired a key since. */
+    public List<Integer> seatsRekeyedSince(int group, int epoch) {
+        return generationOfKeys(group, epoch)
+                .seats()
+                .filter(seat -> keyEpoch(group, seat) > epoch)
+                .boxed()
+                .toList();
+    }
+
+    /** How many more keys in use than it takes to be conclusive any certificate of the group from that epoch has. Below 0, one may need an anchor. */
+    public int keysToSpare(int group, int epoch) {
+        int inUse = generationOfKeys(group, epoch).quorum()
+                - seatsRekeyedSince(group, epoch).size();
+        return inUse - (generation().maxFaulty() + 1);
+    }
+
+    /** The last epoch whose certificates of the group may be conclusive only with an anchor, or -1. */
+    public int lastEpochNeedingAnchors(int group) {
+        int epoch = epoch();
+        while (epoch >= 0 && keysToSpare(group, epoch) >= 0) {
+            epoch--;
+        }
+        return epoch;
+    }
+
+    /** What it would be after that change, to show to those who vote on it. It proves nothing. */
+    public Roster supposing(SeatChange next) {
+        return with(new Amendment(next, Long.MAX_VALUE, null));
+    }
+
     /** The {@link KeyPeriod#number} of the node's present key. */
     public int keyNumber(int group, int member) {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).number();
@@ -295,6 +325,11 @@ public final class Roster {
     /** The seat's present holder. For anything that is in a log, use {@link #memberNameIn}. */
     public String memberName(int member) {
         return member < members.size() ? members.get(member).name() : nameOfNobody(member);
+    }
+
+    /** To show to people: the seat's present holder, or the member that has left it. */
+    public String lastNameOf(int seat) {
+        return hasLeft(seat) ? seatHistory.lastHolderOf(seat).name() : memberName(seat);
     }
 
     /** A catalog may lag behind the roster of its node, and so be asked about a seat that it lacks. */

@@ -72,6 +72,11 @@ public record SeatChange(int epoch, int member, Member holder, boolean keepsCred
                 && member == roster.members().size();
     }
 
+    /** True if it would be that roster's next change, and begins a generation. */
+    public boolean resizes(Roster roster) {
+        return addsASeatTo(roster) || (vacates() && epoch == roster.epoch() + 1);
+    }
+
     /** Null if the seat's node in that group stays as it is. */
     public @Nullable NodeEntry nodeIn(int group) {
         for (Node node : nodes) {

@@ -146,6 +146,11 @@ public final class SeatHistory {
         return generations.get(generations.size() - 1);
     }
 
+    /** The size of its largest generation. */
+    public int mostMembers() {
+        return generations.stream().mapToInt(Generation::size).max().orElseThrow();
+    }
+
     /** What it would be after the next change. */
     public Generation generationAfter(SeatChange next) {
         if (next.vacates()) {

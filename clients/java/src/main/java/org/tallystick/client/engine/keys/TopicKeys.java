@@ -130,7 +130,7 @@ public final class TopicKeys implements RecordSealer {
         }
         return predatesRecovery()
                 ? whyOutdated()
-                : "its publisher names a key that " + topic.owner() + " never handed out";
+                : "its publisher names a key that " + topic.creator() + " never handed out";
     }
 
     /**
@@ -151,7 +151,7 @@ public final class TopicKeys implements RecordSealer {
 
     private @Nullable String findObjection() {
         if (!hasAnyGrant()) {
-            return topic.owner()
+            return topic.creator()
                     + " has not handed out its key yet, which the same `tally topic create` does if it is run again";
         }
         if (grants.isEmpty() || grants.get(0).terms().number() != view.grants().size() - 1) {
@@ -160,16 +160,16 @@ public final class TopicKeys implements RecordSealer {
         if (predatesRecovery()) {
             return whyOutdated();
         }
-        if (!isMember(topic.owner())) {
-            return "its owner " + topic.owner() + " has left the exchange with all its keys, so use another topic";
+        if (!isMember(topic.creator())) {
+            return "its owner " + topic.creator() + " has left the exchange with all its keys, so use another topic";
         }
         if (!leaversWithTheKey().isEmpty()) {
             return "its key has left the exchange with " + String.join(" and ", leaversWithTheKey()) + ", so "
-                    + topic.owner() + " must state the readers again, with `tally topic readers`";
+                    + topic.creator() + " must state the readers again, with `tally topic readers`";
         }
         TopicGrants.Grant last = grants.get(0);
         if (last.isUsedUp()) {
-            return "revocations have used up its keys, so " + topic.owner()
+            return "revocations have used up its keys, so " + topic.creator()
                     + " must state the readers again, with `tally topic readers`";
         }
         return latest != null || last.equals(owed) ? null : whyNotHeld(last);
@@ -178,7 +178,7 @@ public final class TopicKeys implements RecordSealer {
     /** Whether the objection to sealing is one that the owner is due to end with a new grant. */
     public boolean awaitsItsOwner() {
         return holder.mayOpenSecrets()
-                && isMember(topic.owner())
+                && isMember(topic.creator())
                 && (predatesRecovery() || !leaversWithTheKey().isEmpty());
     }
 
@@ -200,12 +200,12 @@ public final class TopicKeys implements RecordSealer {
     }
 
     private String whyOutdated() {
-        return "a recovery may have lost a change of the readers, so " + topic.owner()
+        return "a recovery may have lost a change of the readers, so " + topic.creator()
                 + " must state them again, with `tally topic readers`";
     }
 
     private String whyNotTrusted() {
-        return "its key was handed out in the name of " + topic.owner()
+        return "its key was handed out in the name of " + topic.creator()
                 + " under an authority key that this app does not trust. See docs/guides/encryption.md";
     }
 
@@ -214,15 +214,17 @@ public final class TopicKeys implements RecordSealer {
         if (!holder.mayOpenSecrets()) {
             return KeyHolder.NO_PASS;
         } else if (!grant.terms().holders().contains(member)) {
-            return topic.owner() + " has not given the key to " + member;
+            return topic.creator() + " has not given the key to " + member;
         } else if (!holder.hasAPass()) {
-            return topic.owner() + " has wrapped the key for a secret that this app's profile lacks";
+            return topic.creator() + " has wrapped the key for a secret that this app's profile lacks";
         } else if (!holder.isListedIn(grant.terms(), topic)) {
-            return topic.owner() + " has not listed this app among the readers, as it must for a publisher too";
+            return topic.creator() + " has not listed this app among the readers, as it must for a publisher too";
         } else if (!holder.hasAPassThatCounts(grant.before(), view.members())) {
             return KeyHolder.OUTDATED_PASS;
         }
-        return owed != null ? "no node has handed this app its key yet" : topic.owner() + " has logged a spoilt grant";
+        return owed != null
+                ? "no node has handed this app its key yet"
+                : topic.creator() + " has logged a spoilt grant";
     }
 
     /** Only if it {@link #canSeal}. */

@@ -666,7 +666,7 @@ public final class TopicDirectory {
                     failed.accept(new ClientException(
                             Failure.NO_KEY,
                             "The topic " + name + " is "
-                                    + (topic.isEncrypted() ? "owned by " + topic.owner() : "not encrypted") + ", but "
+                                    + (topic.isEncrypted() ? "owned by " + topic.creator() : "not encrypted") + ", but "
                                     + objection + ". So it was not used."));
                 }
             }
@@ -696,8 +696,8 @@ public final class TopicDirectory {
         }
         return used.get(topic.name()) instanceof Topic before
                         && before.isEncrypted()
-                        && !new SecretTopics(before.name(), before.owner()).describes(topic)
-                ? "its name was that of an encrypted topic of " + before.owner() + ", which a recovery has lost"
+                        && !new SecretTopics(before.name(), before.creator()).describes(topic)
+                ? "its name was that of an encrypted topic of " + before.creator() + ", which a recovery has lost"
                 : null;
     }
 

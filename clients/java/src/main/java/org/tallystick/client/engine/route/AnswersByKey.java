@@ -23,8 +23,13 @@ public final class AnswersByKey<T> {
         return byMember.put(member, new Answer<>(value, route.keyEpochOf(member))) == null;
     }
 
+    public int size() {
+        return values().size();
+    }
+
     public List<T> values() {
         return byMember.entrySet().stream()
+                .filter(one -> route.members.has(one.getKey()))
                 .filter(one -> one.getValue().keyEpoch == route.keyEpochOf(one.getKey()))
                 .map(one -> one.getValue().value)
                 .toList();

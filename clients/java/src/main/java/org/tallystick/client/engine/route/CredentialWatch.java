@@ -33,12 +33,15 @@ final class CredentialWatch {
         }
         checkedEpoch = proven.epoch();
         if (credential.issuerIn(proven) != null && !credential.isValidIn(proven)) {
+            int member = credential.app().member();
             voided = new ClientException(
                     Failure.REVOKED,
                     "The credential of the app '" + credential.app().name() + "' is void in epoch " + proven.epoch()
                             + " of the roster, so it can do nothing more. Messages that were under way may have been"
-                            + " logged. Ask "
-                            + proven.memberName(credential.app().member()) + " for a new credential.");
+                            + " logged. "
+                            + (proven.hasLeft(member)
+                                    ? "Its member " + proven.lastNameOf(member) + " has left the exchange."
+                                    : "Ask " + proven.memberName(member) + " for a new credential."));
             toldFromMicros = scheduler.now() + SLOW_RETRY_MICROS;
         }
     }

@@ -47,10 +47,7 @@ final class LastSliceQuery {
     }
 
     private void askForRowsIfNeeded(ProvenLastSlice asking) {
-        if (hasQuorum()
-                || !asking.isOfANamedId()
-                || !hasAnyReplied
-                || heard.cardinality() == route.members.all().size()) {
+        if (hasQuorum() || !asking.isOfANamedId() || !hasAnyReplied || route.members.areAllIn(heard)) {
             finish();
             return;
         }

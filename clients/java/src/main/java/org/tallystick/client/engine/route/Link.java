@@ -93,7 +93,10 @@ public final class Link implements Network.Receiver {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Route route;
-    private final Network.Connection connection;
+
+    /** Null for a vacant seat, which has no address. */
+    private final Network.@Nullable Connection connection;
+
     private final ProofGate gate;
     private final Scheduler.Alarm check;
     final long madeAtMicros;
@@ -137,8 +140,13 @@ public final class Link implements Network.Receiver {
         this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
-        this.connection = network.connect(route.group, member, new DeliveryJoiner(scheduler, this));
-        check.setIn(RETRY_MICROS);
+        if (trusted.roster().hasLeft(member)) {
+            this.connection = null;
+            scheduler.later(this::failIfItsMemberHasLeft);
+        } else {
+            this.connection = network.connect(route.group, member, new DeliveryJoiner(scheduler, this));
+            check.setIn(RETRY_MICROS);
+        }
     }
 
     public int group() {
@@ -311,7 +319,7 @@ public final class Link implements Network.Receiver {
         }
         if (standing == null) {
             unsent.add(message);
-        } else if (!isClosed) {
+        } else if (!isClosed && connection != null) {
             connection.send(message);
         }
     }
@@ -411,7 +419,19 @@ public final class Link implements Network.Receiver {
         return message instanceof ToClient.Answer answer && open.containsKey(answer.id());
     }
 
+    /** Its word counts for nothing, even if it came before the proof did. With the liars it would be more than the smaller f. */
+    private boolean failIfItsMemberHasLeft() {
+        boolean hasLeft = trusted.roster().hasLeft(member);
+        if (hasLeft) {
+            fail(Reason.DOWN, "it has left the exchange");
+        }
+        return hasLeft;
+    }
+
     void handle(ToClient message, boolean isUnconfirmed) {
+        if (failIfItsMemberHasLeft()) {
+            return;
+        }
         this.isUnconfirmed = isUnconfirmed;
         try {
             if (message instanceof ToClient.StandingIs news) {
@@ -508,7 +528,9 @@ public final class Link implements Network.Receiver {
         if (!isClosed) {
             isClosed = true;
             check.cancel();
-            connection.close();
+            if (connection != null) {
+                connection.close();
+            }
             abandonQuestions();
         }
     }

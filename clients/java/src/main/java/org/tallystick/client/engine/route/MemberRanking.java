@@ -26,6 +26,8 @@ final class MemberRanking {
     /** It starts in an order of this client's own, so that a failed member's clients spread over the rest. */
     private final List<Integer> queue;
 
+    private int knownMask;
+
     MemberRanking(Scheduler scheduler, TrustedRoster trusted) {
         this.scheduler = scheduler;
         this.trusted = trusted;
@@ -37,9 +39,10 @@ final class MemberRanking {
     }
 
     void onTried(int member) {
-        addNewcomers();
-        queue.removeIf(other -> other == member);
-        queue.add(member);
+        followTheMembers();
+        if (queue.removeIf(other -> other == member)) {
+            queue.add(member);
+        }
     }
 
     /** For a while the member comes after all that are not marked. Returns false if the reason is no news. */
@@ -78,14 +81,20 @@ final class MemberRanking {
         return mark != null && mark.reason == Reason.LYING;
     }
 
-    private void addNewcomers() {
-        for (List<Integer> all = trusted.members.all(); queue.size() < all.size(); ) {
-            queue.add(scheduler.random().nextInt(queue.size() + 1), all.get(queue.size()));
+    private void followTheMembers() {
+        if (knownMask != trusted.members.mask()) {
+            knownMask = trusted.members.mask();
+            queue.retainAll(trusted.members.all());
+            for (int member : trusted.members.all()) {
+                if (!queue.contains(member)) {
+                    queue.add(scheduler.random().nextInt(queue.size() + 1), member);
+                }
+            }
         }
     }
 
     Stream<Integer> inTurn() {
-        addNewcomers();
+        followTheMembers();
         return queue.stream().sorted(Comparator.comparing(member -> !isClean(member)));
     }
 }

@@ -53,7 +53,7 @@ public final class QuorumQuery {
     /** The members that have yet to answer, or to fail, for the first time. */
     private final Set<Integer> outstanding = new HashSet<>();
 
-    private int knownMembers;
+    private int knownMask;
     private boolean isDone;
 
     private QuorumQuery(Route route, IntConsumer whenDone) {
@@ -193,7 +193,7 @@ public final class QuorumQuery {
         new QuorumQuery(route, whenDone).askEach(route, whom, question, check, isEnough, isPatient);
     }
 
-    /** @param whom is asked again whenever an answer has come with proof of more members */
+    /** @param whom is asked again whenever an answer has come with proof that a member has joined or left */
     private void askEach(
             Route route,
             Supplier<List<Integer>> whom,
@@ -205,7 +205,8 @@ public final class QuorumQuery {
             finish();
             return;
         }
-        knownMembers = members.size();
+        knownMask = members.mask();
+        outstanding.removeIf(member -> !members.has(member));
         List<Integer> unasked = whom.get().stream()
                 .filter(member -> !questionsByMember.containsKey(member))
                 .toList();
@@ -225,7 +226,7 @@ public final class QuorumQuery {
                     }
                 } finally {
                     outstanding.remove(member);
-                    if (!isDone && members.size() > knownMembers) {
+                    if (!isDone && members.mask() != knownMask) {
                         askEach(route, whom, question, check, isEnough, isPatient);
                     }
                     if (isEnough.test(answers()) || outstanding.isEmpty()) {

@@ -89,7 +89,7 @@ public final class RosterCheck {
         }
 
         private void ping(int member) {
-            if (pinged.get(member) || heard.get(member) || route.isOffline()) {
+            if (!route.members.has(member) || pinged.get(member) || heard.get(member) || route.isOffline()) {
                 return;
             }
             pinged.set(member);
@@ -110,7 +110,7 @@ public final class RosterCheck {
             if (counts) {
                 answers.add(member, true);
             }
-            if (hasAQuorum() || heard.cardinality() == route.members.all().size()) {
+            if (hasAQuorum() || route.members.areAllIn(heard)) {
                 finish.setIn(0);
             } else if (!pingAll.isSet()) {
                 // The answer may have come with proof of more members.

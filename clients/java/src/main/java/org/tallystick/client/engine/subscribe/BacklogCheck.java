@@ -3,6 +3,7 @@ package org.tallystick.client.engine.subscribe;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.verify.MemberSet;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -16,13 +17,15 @@ import org.tallystick.ledger.wire.ToNode;
 final class BacklogCheck {
     private final Fetcher fetcher;
     private final List<Assignment> assignments;
-    private int level;
-    private int ahead;
+    private final AnswersByKey<Boolean> level;
+    private final AnswersByKey<Boolean> ahead;
     private boolean isMemberInUseLevel;
 
     private BacklogCheck(Fetcher fetcher, List<Assignment> assignments) {
         this.fetcher = fetcher;
         this.assignments = assignments;
+        level = new AnswersByKey<>(fetcher.route);
+        ahead = new AnswersByKey<>(fetcher.route);
     }
 
     /** False only if a quorum has nothing more or, for want of one (P5), the member in use has not and at most f contradict it. */
@@ -47,9 +50,9 @@ final class BacklogCheck {
                 fetcher.route,
                 id -> new ToNode.OwedHeadQuery(id, partitions),
                 this::take,
-                answers -> level >= members.quorum(),
-                answers -> isBehind.complete(
-                        level < members.quorum() && (!isMemberInUseLevel || ahead > members.maxFaulty())));
+                answers -> level.size() >= members.quorum(),
+                answers -> isBehind.complete(level.size() < members.quorum()
+                        && (!isMemberInUseLevel || ahead.size() > members.maxFaulty())));
         return isBehind;
     }
 
@@ -66,9 +69,11 @@ final class BacklogCheck {
 
     private void count(int member, List<PartitionHeight> heights, boolean countsForAQuorum) {
         if (heights.stream().anyMatch(this::isUnreached)) {
-            ahead++;
+            ahead.add(member, true);
         } else if (heights.size() == assignments.size()) {
-            level += countsForAQuorum ? 1 : 0;
+            if (countsForAQuorum) {
+                level.add(member, true);
+            }
             isMemberInUseLevel |= fetcher.readsFrom(fetcher.route.linkTo(member));
         }
     }

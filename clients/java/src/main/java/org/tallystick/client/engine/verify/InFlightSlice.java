@@ -106,11 +106,11 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     }
 
     /** Returns how many members have given this reason. */
-    int countRefusal(int member, Refusal reason) {
+    int countRefusal(int member, Refusal reason, MemberSet members) {
         if (refusers == null) {
             refusers = new int[Refusal.values().length];
         }
         refusers[reason.ordinal()] |= 1 << member;
-        return Integer.bitCount(refusers[reason.ordinal()]);
+        return Integer.bitCount(refusers[reason.ordinal()] & members.mask());
     }
 }

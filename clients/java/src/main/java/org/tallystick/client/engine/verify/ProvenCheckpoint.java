@@ -33,6 +33,9 @@ public final class ProvenCheckpoint implements Inquiry {
     private final List<ExtensionProof> extensions = new ArrayList<>();
     private int contradictions;
 
+    /** The {@link MemberSet#mask} of all who had a seat when any of those came. */
+    private int possibleContradictors;
+
     public ProvenCheckpoint(TrustedRoster trusted, int partition, @Nullable Position saved) {
         this.trusted = trusted;
         this.partition = partition;
@@ -126,7 +129,7 @@ public final class ProvenCheckpoint implements Inquiry {
             if (saved.batch().equals(trusted.genesis(partition))) {
                 extensions.add(new ExtensionProof(saved, proof, null));
             } else {
-                contradictions++;
+                onContradiction();
             }
         } else if (saved != null && path != null) {
             try {
@@ -136,7 +139,7 @@ public final class ProvenCheckpoint implements Inquiry {
                 extensions.add(new ExtensionProof(saved, proof, path));
             } catch (InvalidProofException e) {
                 // Either the path is false or the position is, so this alone convicts nobody.
-                contradictions++;
+                onContradiction();
             }
         }
         return true;
@@ -147,6 +150,17 @@ public final class ProvenCheckpoint implements Inquiry {
     }
 
     /** Also if its topic is gone, and the name is now another's. */
+    private void onContradiction() {
+        contradictions++;
+        possibleContradictors |= trusted.members.mask();
+    }
+
+    /** Members that have left since may have lied as well. */
+    private boolean isContradicted() {
+        int leavers = Integer.bitCount(possibleContradictors & ~trusted.members.mask());
+        return contradictions - leavers > trusted.members.maxFaulty();
+    }
+
     private boolean isLost(Position position) {
         KeptHead kept = trusted.keptOf(partition);
         ChainHead batch = position.batch();
@@ -174,7 +188,7 @@ public final class ProvenCheckpoint implements Inquiry {
                     .apply(extension.positionAtCheckpoint())
                     .thenAccept(at -> result.complete(
                             new ExtensionProof(position, extension.checkpoint(), extension.path(), at)));
-        } else if (contradictions > trusted.members.maxFaulty() || isLost(position)) {
+        } else if (isContradicted() || isLost(position)) {
             result.completeExceptionally(
                     answers >= trusted.members.quorum()
                             ? Cursor.diverged(position)

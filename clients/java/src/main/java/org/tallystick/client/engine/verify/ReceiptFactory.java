@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.governance.Catalog;
@@ -12,7 +11,6 @@ import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.SliceProof;
-import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.Provenance;
@@ -67,20 +65,14 @@ public final class ReceiptFactory {
     public int lastRekeying() {
         if (rosterEpoch != trusted.roster().epoch()) {
             rosterEpoch = trusted.roster().epoch();
-            for (int member = 0; member < trusted.roster().members().size(); member++) {
-                rekeyedIn = Math.max(rekeyedIn, trusted.roster().keyEpoch(GroupTree.ROOT, member));
-            }
+            rekeyedIn = trusted.roster().keyEpoch(GroupTree.ROOT);
         }
         return rekeyedIn;
     }
 
     /** True if the proof would still be conclusive after the next change of a seat, whichever members signed it. */
     public boolean outlastsAnotherChange(PlacementProof proof) {
-        long retired = IntStream.range(0, trusted.roster().members().size())
-                .filter(member -> trusted.roster().keyEpoch(GroupTree.ROOT, member) > proof.epoch())
-                .count();
-        Group root = trusted.roster().group(GroupTree.ROOT);
-        return root.quorum() - retired - 1 > root.maxFaulty();
+        return trusted.roster().keysToSpare(GroupTree.ROOT, proof.epoch()) > 0;
     }
 
     /** P10: the receipt names its topic by a certified proof. Call only if {@link #proofOf} the partition is known. */

@@ -778,7 +778,8 @@ public final class Sequencer<M extends OutgoingRecord> {
      */
     public boolean onRefused(InFlightSlice<M> slice, int member, Refusal reason, boolean isInUse) {
         boolean isRepeat = isInUse && slice.wasRefusedBy(member, reason);
-        if (!couldBeRefused(slice, reason) || slice.countRefusal(member, reason) < refusalsNeeded(reason, isRepeat)) {
+        if (!couldBeRefused(slice, reason)
+                || slice.countRefusal(member, reason, trusted.members) < refusalsNeeded(reason, isRepeat)) {
             return false;
         }
         if (reason == Refusal.NOT_AUTHENTIC) {
@@ -838,7 +839,8 @@ public final class Sequencer<M extends OutgoingRecord> {
      * @return whether the slice has ended
      */
     public boolean onGapAfterRecovery(InFlightSlice<M> slice, int member) {
-        if (expectsLateRefusals || slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
+        if (expectsLateRefusals
+                || slice.countRefusal(member, Refusal.SEQUENCE_GAP, trusted.members) < trusted.members.quorum()) {
             return false;
         }
         requeueResends();

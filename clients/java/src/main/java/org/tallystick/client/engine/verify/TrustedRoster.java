@@ -74,8 +74,9 @@ public final class TrustedRoster {
         return roster;
     }
 
+    /** For a vacant seat it is that of the member which has left. */
     public String memberName(int member) {
-        return roster.memberName(member);
+        return roster.lastNameOf(member);
     }
 
     ChainHead genesis(int partition) {

@@ -14,10 +14,10 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
 /**
- * Refuses a new seat that would stop a group or a member's publishers. No log can fork for want of these checks, so they go by what
- * the nodes say. It takes more than f nodes to refuse, or a liar could keep the exchange from ever growing.
+ * Refuses to add or vacate a seat if that would stop a group or a member's publishers. No log can fork for want of these checks, so they go by what
+ * the nodes say. It takes more than f nodes to refuse, or a liar could keep the exchange from ever changing.
  */
-final class GrowthChecks {
+final class ResizeChecks {
     /** A newcomer fetches so much within seconds, so it may begin after its seat does. */
     private static final long LITTLE_HISTORY_BYTES = 1024L * Limits.MIB;
 
@@ -25,43 +25,45 @@ final class GrowthChecks {
     private final Roster roster;
     private final Generation before;
     private final Generation after;
-    private final String newcomer;
+    private final SeatChange change;
 
     /** By seat, its share of a disk among more members. It is unlimited where that is no less than now. */
     private final List<Long> smallerShares;
 
-    GrowthChecks(RosterProgress progress, SeatChange change, List<Long> smallerShares) {
+    ResizeChecks(RosterProgress progress, SeatChange change, List<Long> smallerShares) {
         this.progress = progress;
         this.smallerShares = smallerShares;
         roster = progress.roster();
         before = roster.generation();
-        after = before.grownIn(change.epoch());
-        newcomer = change.holder().name();
+        after = roster.seatHistory().generationAfter(change);
+        this.change = change;
     }
 
-    static GrowthChecks ask(TallyClient client, SeatChange change) {
+    static ResizeChecks ask(TallyClient client, SeatChange change) {
         RosterProgress progress = RosterProgress.ask(client);
-        List<String> members = progress.roster().memberNames();
-        return new GrowthChecks(
+        Roster roster = progress.roster();
+        return new ResizeChecks(
                 progress,
                 change,
                 client.governance()
-                        .read(catalog -> smallerSharesOf(members, catalog))
+                        .read(catalog -> smallerSharesOf(roster, change, catalog))
                         .join()
                         .value());
     }
 
     static void refuseOverlap(boolean overlaps) {
         if (overlaps) {
-            throw refusal("a seat cannot be added with --overlap: a partition that has not finished the last change"
-                    + " would halt. Wait for `tally roster status --wait 600`, and leave that option out.");
+            throw refusal(
+                    "a seat cannot be added or vacated with --overlap: a partition that has not finished the last change"
+                            + " would halt. Wait for `tally roster status --wait 600`, and leave that option out.");
         }
     }
 
-    private static List<Long> smallerSharesOf(List<String> members, Catalog catalog) {
-        return members.stream()
+    private static List<Long> smallerSharesOf(Roster roster, SeatChange change, Catalog catalog) {
+        int members = roster.seatHistory().generationAfter(change).size();
+        return roster.memberNames().stream()
                 .map(member -> {
-                    long share = catalog.rules().limitAmong(members.size() + 1, Limit.RETAINED_BYTES, member);
+                    long share = catalog.rules().limitAmong(members, Limit.RETAINED_BYTES, member);
                     return share < catalog.rules().limit(Limit.RETAINED_BYTES, member) ? share : Long.MAX_VALUE;
                 })
                 .toList();
@@ -70,7 +72,9 @@ final class GrowthChecks {
     void beforeApproving() {
         progress.requireFinished("Wait for `tally roster status --wait 600`, and try again.");
         IntStream.range(0, roster.groups().size()).forEach(group -> {
-            requireVoters(group, after.quorum() - 1, "See to the others with `tally status`, and try again.");
+            int needed = change.vacates() ? after.quorum() : after.quorum() - 1;
+            requireVoters(group, needed, "See to the others with `tally status`, and try again.");
+            requireFewProvenLiars(group);
             requireRecoverySigners(group);
             requireRoomInShares(group);
         });
@@ -79,6 +83,10 @@ final class GrowthChecks {
     /** @param hasARival whether another newcomer is approved too. The nodes do not say which of them has caught up */
     void beforeEnacting(boolean hasARival) {
         beforeApproving();
+        if (change.vacates()) {
+            return;
+        }
+        String newcomer = change.holder().name();
         String join = hasARival
                 ? "Another proposal for this seat has passed too. Have its proposer run `tally proposal reject`, and try again."
                 : "Start the nodes of " + newcomer
@@ -97,26 +105,43 @@ final class GrowthChecks {
     }
 
     private void requireVoters(int group, int needed, String remedy) {
-        long voters = progress.votersIn(group);
+        long voters = progress.votersIn(group, after);
         if (voters < needed) {
             throw refusal("group " + group + " would halt: " + after.size() + " members need " + after.quorum()
-                    + " votes, and only " + voters + " of its nodes can vote now. " + remedy);
+                    + " votes, and only " + voters + " of its nodes"
+                    + (change.vacates() ? " besides that of " + roster.memberName(change.member()) : "")
+                    + " can vote now. " + remedy);
+        }
+    }
+
+    /** Fewer members may bear fewer liars, and from the enactment on. */
+    private void requireFewProvenLiars(int group) {
+        List<Integer> liars = after.seats()
+                .filter(seat -> vouched(group, node -> RosterProgress.counter(node, "evidence.cases." + seat)) > 0)
+                .boxed()
+                .toList();
+        if (after.maxFaulty() < before.maxFaulty() && liars.size() > after.maxFaulty()) {
+            throw refusal("the nodes hold evidence against " + SafeText.memberNames(roster, liars) + ", and of "
+                    + after.size() + " members only " + after.maxFaulty()
+                    + " may lie. Let one of those leave first, or replace it with `tally propose member`.");
         }
     }
 
     private void requireRecoverySigners(int group) {
         long missing = vouched(group, node -> RosterProgress.counter(node, "recovery.missing-signatures"));
-        if (missing > 0 && before.quorum() - missing <= after.maxFaulty()) {
+        long staying = before.quorum() - missing - (change.vacates() ? 1 : 0);
+        if (missing > 0 && staying <= after.maxFaulty()) {
             throw refusal(
                     "only " + (before.quorum() - missing) + " authority keys that are still in use have signed the"
-                            + " last recovery of group " + group + ", and " + after.maxFaulty() + " of " + after.size()
+                            + " last recovery of group " + group
+                            + (change.vacates() ? ", perhaps the leaver's among them" : "") + ", and "
+                            + after.maxFaulty() + " of " + after.size()
                             + " members may lie. Rebuilt nodes might not follow it. Renew it first: see \"Signing again\" in docs/guides/recovery.md.");
         }
     }
 
     private void requireRoomInShares(int group) {
-        for (int seat = 0; seat < before.size(); seat++) {
-            int member = seat;
+        for (int member : before.seats().toArray()) {
             long used = vouched(group, node -> usedBytes(node, member));
             if (used >= smallerShares.get(member)) {
                 String name = roster.memberName(member);
@@ -132,9 +157,7 @@ final class GrowthChecks {
 
     private long usedBytes(MemberStatus node) {
         // A liar's sum may overflow, which gains it nothing that it could not simply state.
-        return IntStream.range(0, before.size())
-                .mapToLong(member -> usedBytes(node, member))
-                .sum();
+        return before.seats().mapToLong(member -> usedBytes(node, member)).sum();
     }
 
     private static long usedBytes(MemberStatus node, int member) {

@@ -24,7 +24,7 @@ import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 
 /** What the commands make of the nodes' answers around a new seat. The first seats state a counter, and the last are silent. */
-class GrowthChecksTest {
+class ResizeChecksTest {
     private static final long GIB = 1L << 30;
     private static final String USED = "shares.disk.used-bytes.0";
     private static final String CAUGHT_UP = "roster.candidate-caught-up";
@@ -93,9 +93,9 @@ class GrowthChecksTest {
         return new ExchangeStatus(progress.roster(), progress.nodes()).faultsBorneBy(0);
     }
 
-    private GrowthChecks checks(int members, int silent, int stating, Map<String, Long> stated) {
+    private ResizeChecks checks(int members, int silent, int stating, Map<String, Long> stated) {
         RosterProgress progress = progress(members, silent, stating, stated);
-        return new GrowthChecks(progress, newSeat(members), Collections.nCopies(members, 6 * GIB));
+        return new ResizeChecks(progress, newSeat(members), Collections.nCopies(members, 6 * GIB));
     }
 
     private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated) {
