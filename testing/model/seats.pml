@@ -1,35 +1,42 @@
 /*
- * One height while an exchange grows from FOUNDERS seats. View FIRST begins generation 1, and view SECOND generation 2. A replica is in
- * the generation of its view. The liars have signed everything, lead every view, and deliver what they like.
+ * One height while members come and leave. The generations have the seats SEATS0, SEATS1 and SEATS2, and the last two begin with the views
+ * FIRST and SECOND. A replica is in the generation of its view. The LIARS have signed everything, lead every view, and deliver what they
+ * like. The seats in LATER join them once the last change is complete. Those are the members that have left, and as many as a larger f allows.
  *
  * Views come one after another, as in schedule.pml, and within each the seats take their steps in turn. Asks and restarts are left to
  * protocol.pml, which shows that a replica rejoins only above the views that it has forgotten. A quorum's COMMITs are a certificate.
  */
 #ifndef SECOND
 #define SECOND         VIEWS
+#define SEATS2         SEATS1
 #endif
 #ifndef LIARS
 #define LIARS          1        /* A set of seats is a bit mask. */
 #endif
-#define LATER_LIAR     2
+#ifndef LATER
+#define LATER          0
+#endif
 #define count(m)       (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1) + ((m) >> 5 & 1) + ((m) >> 6 & 1))
 #define has(set, s)    (((set) >> (s)) & 1)
 
 /* LeaderSchedule.generationOf */
 #define generation(v)  (((v) >= FIRST) + ((v) >= SECOND))
-#ifdef BUG_TWO_SEATS_AT_ONCE
-#define size(v)        (FOUNDERS + 2 * generation(v))
-#else
-#define size(v)        (FOUNDERS + generation(v))
-#endif
+#define LAST           (SECOND < VIEWS -> SECOND : FIRST)
+/* Generation.hasSeat */
+#define seats(v)       ((v) >= SECOND -> SEATS2 : ((v) >= FIRST -> SEATS1 : SEATS0))
+#define SEATS          7
 #define faults(n)      (((n) - 1) / 3)
 #define quorumOf(n)    (((n) + faults(n)) / 2 + 1)
 #ifdef BUG_OLD_QUORUM
-#define quorum(v)      quorumOf(FOUNDERS)
+#define quorum(v)      quorumOf(count(SEATS0))
 #else
-#define quorum(v)      quorumOf(size(v))
+#define quorum(v)      ((v) >= SECOND -> quorumOf(count(SEATS2)) : ((v) >= FIRST -> quorumOf(count(SEATS1)) : quorumOf(count(SEATS0))))
 #endif
-#define voices(set, v) count(((set) | liars) & ((1 << size(v)) - 1))
+#ifdef BUG_LEAVER_COUNTS
+#define voices(set, v) count(((set) | liars) & (seats(v) | SEATS0))
+#else
+#define voices(set, v) count(((set) | liars) & seats(v))
+#endif
 #define isQuorum(set, v) (voices(set, v) >= quorum(v))
 
 /* A leaf is a view and one of two rival batches. 0 is the empty log. */
@@ -38,17 +45,17 @@
 #define batchOf(l)     (((l) - 1) % 2)
 #define rank(l)        (((l) + 1) / 2)
 
-byte lock[7];
-byte certifiedIn[7];            /* 0, or 1 + the latest generation of which it holds a certificate */
+byte lock[SEATS];
+byte certifiedIn[SEATS];          /* 0, or 1 + the latest generation of which it holds a certificate */
 byte liars = LIARS, forgotten, losses;
 bool hasRejoined;
 byte prepared, certified;       /* Sets of leaves, less 1. */
-byte nearlyCommitted;           /* Those of generation 0 to which the later liar's vote would give a quorum. */
+byte nearlyCommitted;           /* Those of earlier generations to which the later liars' votes would give a quorum. */
 byte speakers, allowed, proposed, commits;
 byte v, s, l;
 hidden byte i, j, covered, oneLog;
 
-#define isHonest(s)    (!has(liars, s))
+#define isHonest(s)    has(seats(v) & ~liars, s)
 
 /* Epochs.isGateOpen. The code demands a batch of that generation's epochs, which only its views or later ones can certify. */
 #ifdef BUG_NO_GATE
@@ -95,27 +102,27 @@ inline enter() {
 
 /* Partition.maySpeak. Nobody has to receive a ViewChange, so each states its lock. */
 inline findSpeakers() {
-    for (i : 0 .. size(v) - 1) {
+    for (i : 0 .. SEATS - 1) {
         speakers = speakers | (isHonest(i) && !has(forgotten, i) && isGateOpen(i)) << i
     }
 }
 
-/* The larger f holds once every replica has a certificate of the last generation. */
+/* A change is complete once every member's replica has a certificate of its generation. Nobody waits for one that has left. */
 inline turnLiarIfComplete() {
-    l = generation(v) > 0 && faults(size(v)) > count(liars);
+    l = v >= LAST && (LATER & ~liars) != 0;
 #ifndef BUG_NEXT_LIAR_TOO_SOON
-    for (i : 0 .. size(v) - 1) {
+    for (i : 0 .. SEATS - 1) {
         l = l && (!isHonest(i) || certifiedIn[i] > generation(v))
     }
 #endif
     if
     :: l ->
-        printf("Replica 1 begins to lie, as the change is complete.\n");
-        liars = liars | LATER_LIAR;
-        speakers = speakers & ~LATER_LIAR;
-        /* Let the liars have forged every lock of generation 0. */
-        prepared = prepared | ((1 << 2 * FIRST) - 1);
-        milestone("old-quorum-finished", (nearlyCommitted & 3 & ~certified) != 0);
+        printf("Replica keys in the set %d begin to lie, as the change is complete.\n", LATER);
+        liars = liars | LATER;
+        speakers = speakers & ~LATER;
+        /* Let the liars have forged every lock of the earlier generations. */
+        prepared = prepared | ((1 << 2 * LAST) - 1);
+        milestone("old-quorum-finished", (nearlyCommitted & ~certified) != 0);
         /* Inspector.requirePresentGeneration: nobody attests in an earlier generation, and the liars' ATTESTs alone are too few. */
 #ifdef BUG_OLD_COMMITS_COUNT
         certified = certified | nearlyCommitted;
@@ -129,12 +136,12 @@ inline turnLiarIfComplete() {
 /* Amnesia.rejoinIfSafe: it has certified as high as the locks of a quorum of others. */
 inline rejoinIfSafe() {
     l = 0;
-    for (i : 0 .. size(v) - 1) {
+    for (i : 0 .. SEATS - 1) {
         l = l | (has(speakers, i) && (lock[i] == 0 || certifiedIn[s] > 0)) << i
     }
     if
 #ifdef BUG_REJOIN_ON_THE_OLD_QUORUM
-    :: has(forgotten, s) && voices(l, v) >= quorumOf(FOUNDERS) ->
+    :: has(forgotten, s) && voices(l, v) >= quorumOf(count(SEATS0)) ->
 #else
     :: has(forgotten, s) && isQuorum(l, v) ->
 #endif
@@ -151,7 +158,7 @@ inline rejoinIfSafe() {
 inline findBases() {
     for (j : 0 .. 2 * v) {
         covered = 0;
-        for (i : 0 .. size(v) - 1) {
+        for (i : 0 .. SEATS - 1) {
             covered = covered | (has(speakers, i) && rank(lock[i]) <= rank(j)) << i
         }
         allowed = allowed | (isQuorum(covered, v) -> (j == 0 -> 3 : has(prepared, j - 1) << batchOf(j)) : 0)
@@ -189,7 +196,7 @@ inline endView() {
     :: proposed > 0 ->
         j = proposed - 1;
         certified = certified | isQuorum(commits, v) << j;
-        nearlyCommitted = nearlyCommitted | (v < FIRST && FOUNDERS % 3 == 0 && isQuorum(commits | LATER_LIAR, v)) << j;
+        nearlyCommitted = nearlyCommitted | (v < LAST && LATER != 0 && isQuorum(commits | LATER, v)) << j;
         if
         :: v == VIEWS - 1 && has(certified, j) ->
             milestone("inherited-commit", has(certified, batchOf(proposed)));
@@ -204,13 +211,18 @@ inline endView() {
     commits = 0
 }
 
-/* The honest seats of a generation are alike, but for the later liar's, so they are kept in order. */
+/* Honest seats are alike if they will leave and begin to lie together, so they are kept in order. */
+#define future(s)      (has(LATER, s) << 2 | has(SEATS2, s) << 1 | (v < SECOND && has(SEATS1, s)))
 #define standing(s)    (lock[s] << 3 | certifiedIn[s] << 1 | has(forgotten, s))
 inline sortSeats() {
-    for (i : 2 .. size(v) - 2) {
-        for (j : i + 1 .. size(v) - 1) {
+    for (i : 0 .. SEATS - 1) {
+        lock[i] = lock[i] * isHonest(i);
+        certifiedIn[i] = certifiedIn[i] * isHonest(i)
+    }
+    for (i : 0 .. SEATS - 2) {
+        for (j : i + 1 .. SEATS - 1) {
             if
-            :: isHonest(j) && standing(j) > standing(i) ->
+            :: isHonest(i) && isHonest(j) && future(i) == future(j) && standing(j) > standing(i) ->
                 covered = lock[i]; lock[i] = lock[j]; lock[j] = covered;
                 covered = certifiedIn[i]; certifiedIn[i] = certifiedIn[j]; certifiedIn[j] = covered;
                 forgotten = forgotten ^ (has(forgotten, i) != has(forgotten, j)) * (1 << i | 1 << j)
@@ -220,7 +232,7 @@ inline sortSeats() {
     }
 }
 
-#define eachHonestSeat(step) for (s : 0 .. size(v) - 1) { atomic { if :: isHonest(s) -> step :: else fi } }
+#define eachHonestSeat(step) for (s : 0 .. SEATS - 1) { atomic { if :: isHonest(s) -> step :: else fi } }
 #define atOnce(steps)        atomic { skip; d_step { steps; skip } }
 
 active proctype group() {
