@@ -58,7 +58,7 @@ public record ReplicaStatus(
         long spreadHeight = partitions.spreadHeight();
         int abstaining = 0;
         int changingView = 0;
-        int[] led = new int[peers.others().size() + 1];
+        int[] led = new int[gauges.env().seat().size()];
         for (Partition partition : partitions.all()) {
             abstaining += partition.maySpeak() || partition.isNewSince(spreadHeight) ? 0 : 1;
             changingView += timers.awaitsLeader(partition) ? 1 : 0;

@@ -94,7 +94,7 @@ final class CandidateNode {
     }
 
     /**
-     * Fetches the history until the exchange has another member, which is this one if all is well, or until it is called off.
+     * Fetches the history until a member comes or leaves, which is this one that comes if all is well, or until it is called off.
      *
      * @param groups how many the process hosts
      */
@@ -140,7 +140,7 @@ final class CandidateNode {
     /** A data folder is stamped with its seat, and an old roster file would give it the number of one that is taken. */
     private void hearAQuorum() throws InterruptedException {
         var survey = new CandidateQuestion(false, List.of());
-        sources.forEach(source -> source.ask(survey));
+        seat.peers().forEach(member -> sources.get(member).ask(survey));
         var answered = new BitSet();
         while (goesOn() && answered.cardinality() < seat.quorum()) {
             Heard heard = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);

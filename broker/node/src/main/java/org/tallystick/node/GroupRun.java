@@ -61,6 +61,10 @@ final class GroupRun implements Runnable {
                 return;
             }
             node = starter.apply(config);
+        } catch (DepartedException e) {
+            Farewell.tell(e.seat(), e.files(), () -> isAskedToStop);
+            refusal = e;
+            return;
         } catch (ConfigException | StorageException e) {
             refusal = e;
             return;

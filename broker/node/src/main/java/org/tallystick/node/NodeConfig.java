@@ -201,7 +201,7 @@ public record NodeConfig(
             throw new ConfigException(file + " says nothing of group " + group + ". It lists " + listedGroups + ".");
         }
         Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
-        requireSeat(in, roster);
+        requireSeat(in, grown, group, files);
         boolean isCandidate = in.flag("joining") && !roster.memberNames().contains(in.text("member"));
         var seat = new Seat(grown, group, isCandidate ? roster.members().size() : in.member("member", roster));
         HeldKeys inUse = isCandidate ? HeldKeys.in(files.keys()) : listedKeys(in, files, seat);
@@ -286,17 +286,21 @@ public record NodeConfig(
         return in.text("httpListen").equals("off") ? null : in.address("httpListen");
     }
 
-    private static void requireSeat(JsonSection in, Roster roster) {
+    private static void requireSeat(JsonSection in, Roster roster, int group, GroupFiles files) {
         String name = in.text("member");
         for (int epoch = 0; epoch < roster.epoch(); epoch++) {
             int seat = roster.seatHistory().membersIn(epoch).stream()
                     .map(Member::name)
                     .toList()
                     .indexOf(name);
-            if (seat >= 0 && !roster.memberName(seat).equals(name)) {
-                throw new ConfigException(
-                        "The members have given the seat of " + name + " to " + roster.memberName(seat)
-                                + ", so this node has no part in the exchange. Its data is unchanged. Destroy its key files.");
+            if (seat >= 0
+                    && roster.hasLeft(seat)
+                    && roster.seatHistory().lastHolderOf(seat).name().equals(name)) {
+                throw new DepartedException(new Seat(roster, group, seat), files);
+            } else if (seat >= 0 && !roster.memberName(seat).equals(name)) {
+                throw new ConfigException("The members have given the seat of " + name + " to "
+                        + roster.seatHistory().lastHolderOf(seat).name()
+                        + ", so this node has no part in the exchange. Its data is unchanged. Destroy its key files.");
             }
         }
     }

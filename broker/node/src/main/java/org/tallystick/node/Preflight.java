@@ -95,7 +95,7 @@ public final class Preflight {
                         seat.roster().memberName(seat.member()),
                         seat.groupId(),
                         seat.roster().name(),
-                        seat.size(),
+                        seat.memberCount(),
                         seat.roster().exchange(),
                         config.peerListen(),
                         config.clientListen(),

@@ -154,12 +154,17 @@ final class RosterStore {
             throw e;
         }
         int member = roster.seatHistory().amendments().getLast().change().member();
-        LOG.info("The roster is in epoch {}, which changes the seat of {}.", roster.epoch(), roster.memberName(member));
+        LOG.info(
+                "The roster is in epoch {}, which changes the seat of {}.",
+                roster.epoch(),
+                roster.seatHistory().lastHolderOf(member).name());
         Seat seat = config.seat();
-        if (seat.isOutgrownBy(roster)) {
+        if (roster.hasLeft(seat.member())) {
+            replaced.countDown();
+        } else if (seat.isOutgrownBy(roster)) {
             LOG.info(
                     "The exchange has {} members now, and this group starts again with them.",
-                    roster.members().size());
+                    roster.generation().size());
             replaced.countDown();
         } else if (roster.seatHistory().lastChangeOfNode(seat.groupId(), seat.member())
                 > seat.roster().epoch()) {

@@ -1,7 +1,7 @@
 package org.tallystick.config;
 
 /** A file is missing or wrong. The message names the file and says what to change; show it without a stack trace. */
-public final class ConfigException extends RuntimeException {
+public class ConfigException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public ConfigException(String message) {

@@ -30,7 +30,7 @@ final class Ancestors {
     }
 
     void ask(int member, ParentQuestion question) {
-        for (int i = 0; i < askedCount; i++) {
+        for (int i = 0; i < askedCount && env.seat().roster().hasSeat(member); i++) {
             env.effects().askAncestor(groups.get(i), member, question);
         }
     }
@@ -54,8 +54,9 @@ final class Ancestors {
 
     /** It goes by a quorum, so f liars can make a group seem neither dead nor alive. */
     private boolean isSilent(long[] byMember) {
-        return Arrays.stream(byMember)
-                        .filter(at -> env.since(at) < silenceMicros)
+        return env.seat()
+                        .seats()
+                        .filter(member -> env.since(byMember[member]) < silenceMicros)
                         .count()
                 < env.seat().quorum();
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * What each member has said under its present key, by the member's number. The moment that the replica learns of a key's retirement,
@@ -48,17 +49,18 @@ public final class ByKey<T> extends AbstractList<T> implements RandomAccess {
         return entries.size();
     }
 
-    /** A view of the other members' entries. */
-    public List<T> without(int member) {
+    /** A view of these members' entries. */
+    public List<T> of(IntStream members) {
+        int[] seats = members.toArray();
         return new AbstractList<>() {
             @Override
             public T get(int index) {
-                return ByKey.this.get(index < member ? index : index + 1);
+                return ByKey.this.get(seats[index]);
             }
 
             @Override
             public int size() {
-                return entries.size() - 1;
+                return seats.length;
             }
         };
     }

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -114,7 +113,7 @@ public final class Core {
     }
 
     /**
-     * A replica ends before it has stored the certificate of a new seat, and would take no slice until that had been made again. But its
+     * A replica ends before it has stored the certificate of the change that ends it, and would take no slice until that had been made again. But its
      * roster holds it. Call it in the first turn.
      */
     public void takeProofOfResize() {
@@ -307,11 +306,9 @@ public final class Core {
         if (keysRetiredUpTo == epochs.roster().epoch()) {
             return;
         }
-        for (int member : IntStream.range(0, seat.size())
-                .filter(m -> epochs.isRekeyedAfter(keysRetiredUpTo, m))
-                .toArray()) {
-            rounds.forgetVotesOf(member);
-        }
+        seat.seats()
+                .filter(member -> epochs.isRekeyedAfter(keysRetiredUpTo, member))
+                .forEach(rounds::forgetVotesOf);
         keysRetiredUpTo = epochs.roster().epoch();
         shared.listener().onEpoch();
     }
@@ -464,8 +461,8 @@ public final class Core {
      * Nor does one count that has stated a recovery which this replica does not know, as that may have lost the checkpoint.
      */
     private boolean lacksNoCompleteRekeying(Partition partition) {
-        long notAhead = IntStream.range(0, seat.size())
-                .filter(member -> member != seat.member() && !recoveries.isAhead(member))
+        long notAhead = seat.peers()
+                .filter(member -> !recoveries.isAhead(member))
                 .filter(member -> peers.remembersItsVotes(member) && peers.holdsAllOf(member, partition))
                 .count();
         return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();

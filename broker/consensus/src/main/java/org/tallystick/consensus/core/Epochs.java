@@ -28,7 +28,7 @@ public final class Epochs {
 
     private long rekeyHeight;
 
-    /** The last epoch that retired one of this group's keys. A new seat brings a key, and retires none. */
+    /** The last epoch that gave one of this group's seats another key. A leaver's is left out, as it can name no view of this generation. */
     private int lastRetirement;
 
     Epochs(Seat seat, Effects effects) {
@@ -102,7 +102,7 @@ public final class Epochs {
                 roster.generationOfKeys(seat.groupId(), recovery.keyEpoch()).number());
     }
 
-    /** @throws ResizedException if that roster has another number of members */
+    /** @throws ResizedException if that roster is of a later generation */
     void learn(Roster other) {
         requireOwnGeneration(other);
         if (other.epoch() > roster.epoch()) {
@@ -140,8 +140,11 @@ public final class Epochs {
         lastRekeying = Arrays.stream(keyEpochs).max().orElseThrow();
         rekeyHeight = roster.seatHistory().startOf(lastRekeying);
         lastRetirement = IntStream.range(0, seat.size())
-                .filter(member -> roster.keyPeriods(seat.groupId(), member).size() > 1)
-                .map(member -> keyEpochs[member])
+                .mapToObj(member -> roster.keyPeriods(seat.groupId(), member).stream()
+                        .skip(roster.hasLeft(member) ? 1 : 0)
+                        .toList())
+                .filter(keys -> keys.size() > 1)
+                .mapToInt(keys -> keys.getFirst().from())
                 .max()
                 .orElse(0);
     }

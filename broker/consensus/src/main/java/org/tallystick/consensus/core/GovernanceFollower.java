@@ -3,7 +3,6 @@ package org.tallystick.consensus.core;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.ledger.log.Batch;
@@ -126,17 +125,14 @@ final class GovernanceFollower {
      * Only its synced height counts, because that is what it will announce once it says that it remembers its votes.
      */
     void confirmNoneLacking() {
-        long notAhead = others().filter(peers::remembersItsVotes)
+        long notAhead = shared.seat()
+                .peers()
+                .filter(peers::remembersItsVotes)
                 .filter(member -> !recoveries.isAhead(member))
                 .filter(member -> peers.governanceHeight(member) <= syncedHeight)
                 .count();
         if (notAhead >= shared.seat().quorum()) {
             shared.eligibility().setMayLackGovernance(false);
         }
-    }
-
-    private IntStream others() {
-        return IntStream.range(0, shared.seat().size())
-                .filter(member -> member != shared.seat().member());
     }
 }

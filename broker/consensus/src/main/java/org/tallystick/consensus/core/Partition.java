@@ -508,7 +508,7 @@ public final class Partition {
 
     /** The highest view that it may ask for on its own. Two rounds of leaders leave room for a complaint after a renewal. */
     private long askLimit() {
-        return Math.max(askedView, view + 2L * shared.seat.size());
+        return Math.max(askedView, view + 2L * shared.seat.memberCount());
     }
 
     private void raiseAskedView(long atLeast) {
@@ -599,7 +599,7 @@ public final class Partition {
     }
 
     public int leaderOf(long anyView) {
-        return LeaderSchedule.leader(id, anyView, shared.seat.size());
+        return shared.seat.generation().leader(id, anyView);
     }
 
     public boolean isLeader() {

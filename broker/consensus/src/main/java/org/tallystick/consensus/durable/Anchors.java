@@ -13,7 +13,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /**
  * Adds an {@link Anchor} to each stored certificate that may have too few keys left in use to stand alone. It does nothing
- * until more than f nodes of the group have had new keys, or there are more members. It may wait for the disk.
+ * until more than f nodes of the group have had new keys, or a member has come or left. It may wait for the disk.
  */
 public final class Anchors {
     private final History history;

@@ -71,7 +71,7 @@ public final class ControlledShutdown {
     /** In a rolling restart the member before this one is still cold, so one that has been well for a while comes first. */
     private void handOver(Partition partition) {
         long chosen = -1;
-        for (long view = partition.view() + env.seat().size() - 1; view > partition.view(); view--) {
+        for (long view = partition.view() + env.seat().memberCount() - 1; view > partition.view(); view--) {
             int member = partition.leaderOf(view);
             boolean isAsGood = chosen < 0
                     || peers.verdicts.hasServedProbation(member)

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.wire.Standing;
@@ -35,13 +34,15 @@ public final class LeaderFitness {
 
     void update() {
         countAccusers();
-        isQuorumVoting = IntStream.range(0, env.seat().size())
+        isQuorumVoting = env.seat()
+                        .seats()
                         .filter(member -> peers.isVoting(member) && !isQuiet(member))
                         .count()
                 >= env.seat().quorum();
         absent = 0;
         unfit = 0;
-        for (int member = 0; member < env.seat().size() && peers.isCaughtUp(); member++) {
+        for (int place = 0; place < env.seat().memberCount() && peers.isCaughtUp(); place++) {
+            int member = env.seat().generation().seatAt(place);
             unfit |= isFit(member) && !isLostOnlyHere(member) ? 0 : 1L << member;
             // One that only this node misses may still hear it, and need its votes.
             absent |= !peers.isAlive(member) && isShunned(member) ? 1L << member : 0;

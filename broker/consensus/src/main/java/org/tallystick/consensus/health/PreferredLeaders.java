@@ -95,7 +95,7 @@ public final class PreferredLeaders {
                 .sorted(Comparator.comparingLong(partition -> timeout.timesOf(partition).certifiedAt))
                 .limit(Math.clamp(2L * back.size, 1, largestStep()))
                 .toList();
-        int members = env.seat().size();
+        int members = env.seat().memberCount();
         due.forEach(partition -> pacemaker.planJointly(partition, (partition.view() / members + 1) * members));
         if (!due.isEmpty()) {
             back.handedAt = env.now();
@@ -110,7 +110,7 @@ public final class PreferredLeaders {
     /** The first choice may have lost it for making no checkpoints, so it does not go back while one is due. */
     private boolean mayHandBack(Partition partition) {
         return partition.isLeader()
-                && partition.view() % env.seat().size() != 0
+                && partition.view() % env.seat().memberCount() != 0
                 && partition.isStarted()
                 && env.wallMillis() < partition.chain.checkpointDueAtMillis()
                 && pacemaker.mayPlan(partition);

@@ -28,7 +28,7 @@ public final class UsualDelay {
         this.env = env;
         this.strain = strain;
         byMember = epochs.byKey(Peer::new);
-        others = byMember.without(env.self());
+        others = byMember.of(env.seat().peers());
     }
 
     Peer peer(int member) {

@@ -99,7 +99,7 @@ public final class WatchedTime {
         long peersMillis = peers.others().stream()
                 .mapToLong(peer -> peers.isAlive(peer.member) ? watchedSince(partition, peer.runningSince) : 0)
                 .sorted()
-                .skip(env.seat().size() - env.seat().quorum())
+                .skip(env.seat().memberCount() - env.seat().quorum())
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
         Retention retention = partition.chain.retention();

@@ -57,8 +57,11 @@ public final class DiskShares {
     public void onGovernance(Catalog catalog) {
         this.catalog = catalog;
         for (int member = 0; member < limitBytes.length; member++) {
-            limitBytes[member] =
-                    catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));
+            // What a leaver's apps had under way must still be finished, and they can add nothing.
+            limitBytes[member] = catalog.roster().hasLeft(member)
+                    ? Long.MAX_VALUE / 2
+                    : catalog.rules()
+                            .limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));
         }
     }
 

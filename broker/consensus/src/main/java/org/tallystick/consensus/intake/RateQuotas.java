@@ -83,7 +83,7 @@ public final class RateQuotas {
         long microsAtThisHome(Slice slice) {
             return slice.member() == env.self()
                     ? worstMicros()
-                    : logged.timeToFill(env.now()) + (env.seat().size() - 1) * taken.timeToFill(env.now());
+                    : logged.timeToFill(env.now()) + (env.seat().memberCount() - 1) * taken.timeToFill(env.now());
         }
 
         boolean hasLongBeenDeepWith(int leader) {

@@ -44,7 +44,7 @@ public final class RelaySender {
     }
 
     void send(int member, Submission submission, boolean isLate) {
-        if (member != env.self()) {
+        if (env.seat().hasPeer(member)) {
             waiting.get(2 * member + (isLate ? 1 : 0)).add(submission);
             waitingSince = Math.min(waitingSince, env.now());
         }

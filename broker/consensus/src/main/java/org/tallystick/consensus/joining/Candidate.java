@@ -120,7 +120,7 @@ public final class Candidate {
         firstToAsk = (firstToAsk + 1) % sources.length;
         for (int i = 0; i < sources.length; i++) {
             int member = (firstToAsk + i) % sources.length;
-            if (nowMicros >= sources[member].freeAt) {
+            if (seat.hasPeer(member) && nowMicros >= sources[member].freeAt) {
                 askIfUseful(member, sources[member], nowMicros);
             }
         }

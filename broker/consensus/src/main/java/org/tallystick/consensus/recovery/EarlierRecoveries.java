@@ -45,7 +45,7 @@ final class EarlierRecoveries {
     }
 
     void add(SignedRecovery shown) {
-        if (shown.signersInUse(roster, group) >= roster.group(group).quorum()) {
+        if (shown.signersInUse(roster, group) >= shown.quorumWithoutRival(roster, group)) {
             signed.add(shown.bases());
         }
     }

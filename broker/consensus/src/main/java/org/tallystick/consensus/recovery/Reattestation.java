@@ -128,9 +128,14 @@ public final class Reattestation {
         addRequest(request);
         Leaf leaf = request.leaf();
         Collection<SignedVote> given = votes.getOrDefault(leaf, Map.of()).values();
-        if (given.size() >= votersOn(leaf).quorum()) {
-            return Optional.of(proofOf(leaf, given.stream().limit(seat.quorum()).toList()));
-        } else if (isProven(request)) {
+        Generation voters = votersOn(leaf);
+        if (given.size() >= voters.quorum()) {
+            return Optional.of(proofOf(
+                    leaf,
+                    given.stream()
+                            .limit(Math.max(voters.quorum(), seat.quorum()))
+                            .toList()));
+        } else if (isProven(request) && seat.seats().filter(voters::hasSeat).count() >= voters.quorum()) {
             ownRequests.add(request);
         }
         return Optional.empty();

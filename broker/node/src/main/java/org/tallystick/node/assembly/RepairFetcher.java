@@ -99,7 +99,7 @@ final class RepairFetcher {
     private List<Integer> idlePeers() {
         return IntStream.rangeClosed(1, seat.size())
                 .mapToObj(step -> (lastAsked + step) % seat.size())
-                .filter(member -> member != seat.member() && !askedNanos.containsKey(member))
+                .filter(member -> seat.hasPeer(member) && !askedNanos.containsKey(member))
                 .toList();
     }
 

@@ -133,7 +133,7 @@ final class StandingRelay {
         Round round = rounds.get(challenge);
         if (round != null) {
             round.answers.put(answer.member(), answer);
-            if (agreeingIn(round).size() >= seat.quorum() || round.answers.size() == seat.size()) {
+            if (agreeingIn(round).size() >= seat.quorum() || round.answers.size() == seat.memberCount()) {
                 end(challenge);
             }
         }

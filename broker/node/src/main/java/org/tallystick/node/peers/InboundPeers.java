@@ -112,7 +112,7 @@ public final class InboundPeers implements Acceptor {
         rejectedConnections = new RejectedConnections(meters, "peers.connections-refused");
         bytesReceived = meters.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
-            if (member != seat.member()) {
+            if (seat.hasPeer(member)) {
                 Counter rejected = meters.counter("peers.messages-rejected", Meters.about(member));
                 senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Offences()));
             }
@@ -133,7 +133,9 @@ public final class InboundPeers implements Acceptor {
     public Listener listen(InetSocketAddress address, LocalIdentity self) throws IOException {
         Transport handshakes = loops.forHandshakes();
         Listener listener = handshakes.listen(address, self, LIMITS, maxConnections(seat.size()), this);
-        seat.group().nodes().forEach(node -> listener.expectCallsFrom(node.peerAddress(), handshakes.nextLoop()));
+        seat.group()
+                .presentNodes()
+                .forEach(node -> listener.expectCallsFrom(node.peerAddress(), handshakes.nextLoop()));
         return listener;
     }
 

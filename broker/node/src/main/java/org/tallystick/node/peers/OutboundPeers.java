@@ -63,7 +63,7 @@ public final class OutboundPeers implements PeerSender {
                     0, maxQueuedBytes(lane), maxQueuedBytes(lane) + Limits.MAX_FRAME_BYTES, HANDSHAKE_TIMEOUT);
             var links = new TreeMap<Integer, OutboundLink>();
             for (int member = 0; member < seat.size(); member++) {
-                if (member != seat.member()) {
+                if (seat.hasPeer(member)) {
                     var peer = new RemoteIdentity.Node(seat.groupId(), member);
                     // The address is looked up at each attempt, because a change of the roster may have moved the peer.
                     Consumer<ConnectionHandler> dial = handler -> transport.connect(

@@ -19,7 +19,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.serving.Serving;
 
 /**
@@ -33,7 +33,7 @@ public final class SliceTracer {
     /** About forty seconds' worth. Beyond it the oldest is recorded as it stands, which bounds the memory. */
     private static final int MAX_TRACES = 4096;
 
-    private final int members;
+    private final Generation members;
     private final LongSupplier clock;
     private final LongSupplier dateMillis;
     private final StageTimes times;
@@ -44,7 +44,7 @@ public final class SliceTracer {
     /** How many traces there are in the partitions whose IDs end in each way. It rules out most batches at one glance. */
     private final short[] countsByPartition = new short[MAX_TRACES];
 
-    public SliceTracer(int members, LongSupplier clockMicros, LongSupplier dateMillis, StageTimes times) {
+    public SliceTracer(Generation members, LongSupplier clockMicros, LongSupplier dateMillis, StageTimes times) {
         this.members = members;
         this.clock = clockMicros;
         this.dateMillis = dateMillis;
@@ -200,9 +200,9 @@ public final class SliceTracer {
                         dateMillis.getAsLong(),
                         partition,
                         firstView,
-                        LeaderSchedule.leader(partition, firstView, members),
+                        members.leader(partition, firstView),
                         view,
-                        LeaderSchedule.leader(partition, view, members),
+                        members.leader(partition, view),
                         isAcknowledged,
                         enteredAt - arrivedAt,
                         micros));

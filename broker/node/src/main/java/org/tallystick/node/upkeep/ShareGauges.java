@@ -69,8 +69,7 @@ public final class ShareGauges {
 
     /** @param byMember empty until the replica has first been asked. A gauge is NaN until then, since 0 is a true limit too */
     private <T> void show(String name, Supplier<List<T>> byMember, ToLongFunction<T> value) {
-        for (int i = 0; i < seat.size(); i++) {
-            int member = i;
+        for (int member : seat.seats().toArray()) {
             Supplier<Number> reading = () -> byMember.get().isEmpty()
                     ? Double.NaN
                     : (double) value.applyAsLong(byMember.get().get(member));

@@ -17,6 +17,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
 
@@ -68,7 +69,7 @@ class StageTimesTest {
                 Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, _, _) -> null);
         NodeConfig config = NodeConfig.read(Founding.onLoopback(folder, 4).configFile(0));
         var replica = new Replica(config.seat(), Tuning.DEFAULT, 1, RecoveredState.EMPTY, ignored);
-        var tracer = new SliceTracer(4, () -> nowMicros, () -> nowMicros / 1000, times);
+        var tracer = new SliceTracer(Generation.founding(4), () -> nowMicros, () -> nowMicros / 1000, times);
         PublisherId publisher =
                 new PublisherId(new AppId(0, "desk", config.keys().publicKeys()), 1);
 

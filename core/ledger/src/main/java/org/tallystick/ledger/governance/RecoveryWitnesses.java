@@ -13,7 +13,7 @@ import org.tallystick.ledger.roster.Roster;
  * are still in use, the more members must show it as their own, because retired keys may all have leaked (P2).
  *
  * <ul>
- *   <li>With a quorum of keys in use, one member will do. Any two quorums share an honest authority, so the plan has no rival.
+ *   <li>With a quorum of keys in use, now and among its planners, one member will do. Any two quorums share an honest authority, so the plan has no rival.
  *   <li>With more than f, an honest authority has worked the plan out, but it may have been dropped before liars completed it. It takes
  *       f + 1 members, of which one is honest.
  *   <li>With fewer, the signatures prove nothing by themselves. It takes a quorum of members, as a certificate does.
@@ -55,12 +55,12 @@ public final class RecoveryWitnesses {
             long witnesses = latestFirst.stream()
                     .filter(other -> other.recovery.bases().equals(recovery.bases()))
                     .count();
-            if (witnesses < witnessesFor(shown.signersInUse, roster)) {
+            if (witnesses < witnessesFor(recovery, shown.signersInUse, roster)) {
                 continue;
             }
             // More of its keys may have been retired since it was shown.
             int inUse = recovery.signersInUse(roster, group);
-            if (witnesses >= witnessesFor(inUse, roster) && recovery.wasSignedByAQuorum(roster, group)) {
+            if (witnesses >= witnessesFor(recovery, inUse, roster) && recovery.wasSignedByAQuorum(roster, group)) {
                 byMember.values()
                         .removeIf(other -> other.recovery.bases().number()
                                 <= recovery.bases().number());
@@ -71,9 +71,9 @@ public final class RecoveryWitnesses {
         return null;
     }
 
-    private int witnessesFor(int signersInUse, Roster roster) {
+    private int witnessesFor(SignedRecovery recovery, int signersInUse, Roster roster) {
         Group nodes = roster.group(group);
-        if (signersInUse >= nodes.quorum()) {
+        if (signersInUse >= recovery.quorumWithoutRival(roster, group)) {
             return 1;
         }
         return Math.min(membersToAsk, signersInUse > nodes.maxFaulty() ? nodes.maxFaulty() + 1 : nodes.quorum());

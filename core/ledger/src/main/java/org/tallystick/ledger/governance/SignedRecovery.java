@@ -38,15 +38,26 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
     }
 
     /**
-     * How many authorities it takes to enact a plan with these bases. A seat may be added before every reporter has done so. The quorum
-     * before that seat still shares an honest member with any later plan's, and no older one does.
+     * With so many signatures by keys in use, no other plan has its number. Members that have left since could complete a dropped plan
+     * that only the present, smaller quorum has signed.
+     */
+    public int quorumWithoutRival(Roster roster, int group) {
+        return Math.max(
+                roster.generation().quorum(),
+                roster.generationOfKeys(group, bases.keyEpoch()).quorum());
+    }
+
+    /**
+     * How many present authorities it takes to enact a plan with these bases. A member may come or leave before every reporter has done
+     * so. The smaller quorum of the last two generations shares an honest member with any plan of those, and no older one does.
      */
     public static int quorumToEnact(RecoveryBases bases, Roster roster, int group) {
-        int planned = roster.generationOfKeys(group, bases.keyEpoch()).number();
-        return roster.seatHistory()
-                .generations()
-                .get(Math.max(planned, roster.generation().number() - 1))
-                .quorum();
+        Generation planners = roster.generationOfKeys(group, bases.keyEpoch());
+        int last = Math.max(planners.number(), roster.generation().number() - 1);
+        int recent = Math.min(
+                roster.seatHistory().generations().get(last).quorum(),
+                roster.generation().quorum());
+        return planners.number() == last ? recent : Math.max(recent, planners.quorum());
     }
 
     /** Why a stopped node with this roster may not enact it, or null if it may. */

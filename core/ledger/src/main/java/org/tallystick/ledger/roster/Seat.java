@@ -1,5 +1,7 @@
 package org.tallystick.ledger.roster;
 
+import java.util.stream.IntStream;
+
 /** Which node of which exchange this is. */
 public record Seat(Roster roster, int groupId, int member) {
     public Group group() {
@@ -21,8 +23,28 @@ public record Seat(Roster roster, int groupId, int member) {
         return other.generation().number() > generation().number();
     }
 
+    /** How many seats there are, vacant ones included. It is the length of whatever is kept by seat. */
     public int size() {
         return roster.members().size();
+    }
+
+    /** How many members there are: n. Every so many views have each of them for a leader once. */
+    public int memberCount() {
+        return generation().size();
+    }
+
+    /** The seats that have a member, rising. */
+    public IntStream seats() {
+        return roster.seats();
+    }
+
+    /** Those of the other members. */
+    public IntStream peers() {
+        return seats().filter(other -> other != member);
+    }
+
+    public boolean hasPeer(int other) {
+        return other != member && roster.hasSeat(other);
     }
 
     public int quorum() {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
@@ -14,7 +13,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -185,7 +183,7 @@ public final class Liar implements Behaviour {
     /** The first view, from that one on, in which this member leads the partition. */
     long nextViewLed(int partition, long fromView) {
         long view = fromView;
-        while (LeaderSchedule.leader(partition, view, host.seat().size()) != member()) {
+        while (host.seat().generation().leader(partition, view) != member()) {
             view++;
         }
         return view;
@@ -203,10 +201,7 @@ public final class Liar implements Behaviour {
     }
 
     List<Integer> peers() {
-        return IntStream.range(0, host.seat().size())
-                .filter(peer -> peer != member())
-                .boxed()
-                .toList();
+        return host.seat().seats().filter(peer -> peer != member()).boxed().toList();
     }
 
     void send(int peer, PeerMessage message) {

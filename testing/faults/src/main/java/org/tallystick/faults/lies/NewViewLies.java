@@ -18,7 +18,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A new leader's lies about what its view inherits. */
 final class NewViewLies extends LieFamily {
@@ -91,7 +90,7 @@ final class NewViewLies extends LieFamily {
         var shown = new ArrayList<Statement>();
         for (Statement statement : envelope.statements()) {
             if (statement instanceof Statement.LockHeight(int partition, long view, long height)
-                    && LeaderSchedule.leader(partition, view, host.seat().size()) == liar.member()
+                    && host.seat().generation().leader(partition, view) == liar.member()
                     && NEEDING_A_START.stream().anyMatch(liar::always)) {
                 drawnOut.putIfAbsent(new Term(partition, view), false);
                 shown.add(new Statement.ViewChange(view, forger.noLock(partition), List.of()));

@@ -152,7 +152,8 @@ public final class RetiredKeyLies extends LieFamily {
     }
 
     private List<Integer> holdersIn(int epoch) {
-        return IntStream.range(0, generationIn(epoch).size())
+        return generationIn(epoch)
+                .seats()
                 .boxed()
                 .filter(member -> host.accomplices().contains(member) || stolen.hasLeaked(epoch, member))
                 .toList();

@@ -9,7 +9,7 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Generation;
 
 /** Lies about locks, and about whether a view should change. */
 final class ViewLies extends LieFamily {
@@ -108,11 +108,10 @@ final class ViewLies extends LieFamily {
 
     /** Resigns, without blame, in favour of the next liar in the order of succession, who may be itself. */
     private void passOn(int partition, long view) {
-        int size = host.seat().size();
-        if (LeaderSchedule.leader(partition, view, size) == liar.member()
-                && liar.told(Lie.LEADERSHIP_PASSED_AMONG_LIARS)) {
+        Generation members = host.seat().generation();
+        if (members.leader(partition, view) == liar.member() && liar.told(Lie.LEADERSHIP_PASSED_AMONG_LIARS)) {
             long next = view + 1;
-            while (!host.accomplices().contains(LeaderSchedule.leader(partition, next, size))) {
+            while (!host.accomplices().contains(members.leader(partition, next))) {
                 next++;
             }
             liar.broadcast(liar.invent(List.of(new Statement.AskView(partition, next, false))));

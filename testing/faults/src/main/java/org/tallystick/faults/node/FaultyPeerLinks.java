@@ -6,7 +6,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -38,7 +37,8 @@ final class FaultyPeerLinks implements PeerSender {
         this.host = host;
         this.liar = liar;
         this.distances = distances;
-        peers = IntStream.range(0, host.seat().size())
+        peers = host.seat()
+                .seats()
                 .filter(member -> member != host.seat().member())
                 .boxed()
                 .toList();

@@ -14,7 +14,6 @@ import org.tallystick.faults.lies.RogueApp;
 import org.tallystick.faults.lies.SpamLies;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -68,7 +67,7 @@ record RogueApps(SwitchedHost host, SpamLies spam, FaultyPeerLinks links) implem
     private void live(ClientProfile profile, Transport transport) {
         RogueApp app = host.rogueApp(profile);
         var homes = new ArrayList<Connection>();
-        for (int member = 0; member < host.seat().size(); member++) {
+        for (int member : host.seat().seats().toArray()) {
             homes.add(transport.connect(
                     transport.nextLoop(),
                     LocalIdentity.of(profile),
@@ -96,9 +95,7 @@ record RogueApps(SwitchedHost host, SpamLies spam, FaultyPeerLinks links) implem
         Long view = host.views().get(partition);
         return view == null || partition == Catalog.GOVERNANCE_PARTITION
                 ? null
-                : new Target(
-                        partition,
-                        LeaderSchedule.leader(partition, view, host.seat().size()));
+                : new Target(partition, host.seat().generation().leader(partition, view));
     }
 
     private void sendWithPartialTags(RogueApp app, List<Connection> homes) {
