@@ -5,6 +5,8 @@ import { useEffect, useState } from "preact/hooks";
 export interface Peer {
   name: string;
   address: string;
+  /** Its seat is vacant. It keeps its place in the list, which is by seat. */
+  hasLeft: boolean;
   isHeard: boolean;
   isVoting: boolean;
   isSlow: boolean;

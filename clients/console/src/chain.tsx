@@ -14,7 +14,7 @@ function Signers({ batch }: { batch: Link }) {
   return (
     <div class="signers">
       {batch.members.map((name, member) =>
-        batch.signers.includes(member) ? (
+        name === "" ? null : batch.signers.includes(member) ? (
           <span class="signer signed" style={{ borderColor: colourOf(member) }}>
             {name}
           </span>

@@ -30,7 +30,8 @@ export function cellsOf({ leadership }: Live): Cell[] {
 /** By usual leader, which is the leader of view 0. */
 export function bandsOf(live: Live): Cell[][] {
   const bands = live.members.map((): Cell[] => []);
-  for (const cell of cellsOf(live)) bands[cell.partition % bands.length]!.push(cell);
+  const occupied = bands.filter((_, member) => !live.members[member]!.hasLeft);
+  for (const cell of cellsOf(live)) occupied[cell.partition % occupied.length]!.push(cell);
   return bands;
 }
 

@@ -44,3 +44,5 @@ export function useLive(): { live?: Live; error?: string } {
   }, []);
   return state;
 }
+
+export const presentMembers = (live: Live) => live.members.filter((peer) => !peer.hasLeft);

@@ -1,9 +1,10 @@
 // The one notice on every page, for the worst thing that the node knows.
 
-import type { Live } from "./live.js";
+import { type Live, presentMembers } from "./live.js";
 
 export function HealthNotice({ live }: { live: Live }) {
-  const { members, quorum, halt, problem, noneToSpare, nearlyFull } = live;
+  const { quorum, halt, problem, noneToSpare, nearlyFull } = live;
+  const members = presentMembers(live);
   const absent = members.filter((member) => !member.isVoting).map((member) => member.name);
   const slow = members.filter((member) => member.isSlow).map((member) => member.name);
   const silent = members.filter((member) => !member.isHeard).map((member) => member.name);

@@ -3,7 +3,7 @@
 import type { Peer, Second, Topic } from "./api.js";
 import { bytes, colourOf, count, duration, short, whole } from "./format.js";
 import { Band, bandsOf } from "./leader-map.js";
-import type { Live } from "./live.js";
+import { type Live, presentMembers } from "./live.js";
 import { Plot } from "./plot.js";
 
 type Tone = "good" | "warn" | "bad" | "";
@@ -31,7 +31,8 @@ function Figure(props: { name: string; value: string; note: string; tone?: Tone 
 }
 
 function Figures({ live }: { live: Live }) {
-  const { members, quorum, counters, leadership } = live;
+  const { quorum, counters, leadership } = live;
+  const members = presentMembers(live);
   const voters = members.filter((member) => member.isVoting).length;
   const prompt = members.filter((member) => member.isVoting && !member.isSlow).length;
   const lacksAQuorum = voters < quorum;
@@ -110,6 +111,7 @@ function Members({ live, topics }: { live: Live; topics: Topic[] }) {
         </span>
       </h2>
       {live.members.map((peer, member) => {
+        if (peer.hasLeft) return null;
         const [health, tone] = healthOf(peer, member === live.self, live);
         return (
           <div class="member" data-member={peer.name}>

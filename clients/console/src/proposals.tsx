@@ -1,13 +1,15 @@
 import type { Proposal } from "./api.js";
 import { count, duration, moment } from "./format.js";
-import type { Live } from "./live.js";
+import { type Live, presentMembers } from "./live.js";
 import { visible } from "./payload.js";
 
 const TONES = { OPEN: "warn", APPROVED: "warn", ENACTED: "good", REJECTED: "bad", FAILED: "bad", EXPIRED: "" };
 
 function ProposalCard({ proposal, live }: { proposal: Proposal; live: Live }) {
   const { state, approvals, rejections } = proposal;
-  const silent = live.members.map((peer) => peer.name).filter((name) => ![...approvals, ...rejections].includes(name));
+  const silent = presentMembers(live)
+    .map((peer) => peer.name)
+    .filter((name) => ![...approvals, ...rejections].includes(name));
   return (
     <article class="card proposal">
       <h2 class="with-legend">

@@ -121,11 +121,14 @@ export function TopicView({ live, topics, name }: { live: Live; topics: Topic[];
         <h2 class="with-legend">
           {count(cells.length, "partition")} in this group, by leader
           <span class="legend">
-            {live.members.map((peer, member) => (
-              <span>
-                <i class="swatch" style={{ background: colourOf(member) }} /> {peer.name}
-              </span>
-            ))}
+            {live.members.map(
+              (peer, member) =>
+                !peer.hasLeft && (
+                  <span>
+                    <i class="swatch" style={{ background: colourOf(member) }} /> {peer.name}
+                  </span>
+                ),
+            )}
           </span>
         </h2>
         <Band cells={cells} most={cells.length} height={400} live={live} topics={topics} />

@@ -93,7 +93,7 @@ function RosterCard({ roster, origin }: KnownRoster) {
   const [trusted, setTrusted] = useState("");
   const digits = trusted.replace(/[\s…]/g, "").toLowerCase();
   const isItsStart = roster.fingerprint.startsWith(digits);
-  const members = Array.from({ length: roster.seats }, (_, member) => roster.holder(member).name);
+  const members = roster.present.members.map((member) => roster.holder(member).name);
   return (
     <section class="card">
       <h2>

@@ -93,7 +93,7 @@ export function checkEntry(roster: Roster, group: number, proof: QuorumProof, en
   const signedUnder = among.find(({ key, first }) =>
     verifyEd25519(key, signedBytes("envelope", roster.exchange, u32(first), ...afterEpoch), entry.signature),
   );
-  must(signedUnder !== undefined, `the signature of ${roster.holder(entry.signer).name} is wrong`);
+  must(signedUnder !== undefined, `the signature of ${roster.lastName(entry.signer)} is wrong`);
   return signedUnder;
 }
 
@@ -124,10 +124,13 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
   must(header.partition !== 0 || header.group === 0, "a governance batch is not of group 0");
   const signers = new Set(certificate.entries.map((entry) => entry.signer));
   must(signers.size === certificate.entries.length, "a member signs a certificate twice");
-  const { seats, quorum, lastEpoch } = roster.votersIn(header.group, certificate.leaf.view);
+  const { members, quorum, lastEpoch } = roster.votersIn(header.group, certificate.leaf.view);
   must(signers.size >= quorum, `a certificate has ${signers.size} signatures, and needs ${quorum}`);
-  must(Math.max(...signers) < seats, "a signer had no seat in the certificate's view");
-  must(header.epoch <= lastEpoch, "a batch is certified by the smaller quorum of an earlier epoch");
+  must(
+    [...signers].every((signer) => members.includes(signer)),
+    "a signer had no seat in the certificate's view",
+  );
+  must(header.epoch <= lastEpoch, "a batch is certified by the members of an earlier epoch");
 
   const underLiveKeys = certificate.entries.filter((entry) => {
     const tenures = tenuresSince(roster, header, entry.signer);

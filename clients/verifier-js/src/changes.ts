@@ -2,14 +2,15 @@
 
 import { checkCertificate, MOST_MEMBERS, type QuorumProof, readQuorumProof } from "./certificate.js";
 import { type Batch, readBatch } from "./log.js";
-import type { Keys, Roster } from "./roster.js";
+import type { Keys, Member, Roster } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { Domain, H } from "./tree.js";
-import { type Bytes, hex, must, NeedsLaterRoster, Reader, same, u8 } from "./wire.js";
+import { type Bytes, hex, isName, must, NeedsLaterRoster, Reader, same, u8 } from "./wire.js";
 
 const MOST_EPOCHS = 2 ** 24 - 1;
 const NAMES_AN_EPOCH = 2 ** 30;
 const MOST_NODES = 1000;
+const FEWEST_MEMBERS = 4;
 const MOST_ENACTMENT_BYTES = 131_072;
 const REASON = /^[\u0020-\u007e\u00a0-\u061b\u061d-\u1fff\u2070-\ud7ff]{0,500}$/;
 
@@ -21,6 +22,8 @@ export interface EpochProof {
 
 export interface Charter {
   group: number;
+  generation: number;
+  /** One for each member of that generation. */
   nodes: Keys[];
   signed: Bytes;
   signatures: Bytes[];
@@ -46,10 +49,12 @@ function readNode(reader: Reader): Keys {
 
 export function readCharter(reader: Reader): Charter {
   const start = reader.position;
-  const group = reader.u16();
-  must(group !== 0, "a charter is for group 0");
-  const nodes = reader.list(4, MOST_MEMBERS, readNode);
-  return { group, nodes, signed: reader.since(start), signatures: reader.list(0, MOST_MEMBERS, () => reader.sig()) };
+  const first = reader.u16();
+  const [generation, group] = first === 0 ? [reader.u8(), reader.u16()] : [0, first];
+  must(group !== 0 && (first !== 0 || generation !== 0), "a charter is for group 0");
+  const nodes = reader.list(FEWEST_MEMBERS, MOST_MEMBERS, readNode);
+  const signed = reader.since(start);
+  return { group, generation, nodes, signed, signatures: reader.list(0, MOST_MEMBERS, () => reader.sig()) };
 }
 
 export function readEpochProof(reader: Reader): EpochProof {
@@ -67,6 +72,18 @@ export function readSetting(reader: Reader): Setting {
   };
 }
 
+/** An empty name stands for all of it where the seat's member leaves. */
+function readSeatTerms(reader: Reader) {
+  const name = reader.text();
+  if (name === "") return { holder: undefined, keepsCredentials: false, nodes: [] };
+  must(isName(name), "a name has characters or a length that names may not have");
+  return {
+    holder: { name, authorityKey: reader.key() },
+    keepsCredentials: reader.bool(),
+    nodes: reader.list(0, MOST_NODES, () => ({ group: reader.u16(), keys: readNode(reader) })),
+  };
+}
+
 function readSeatMotion(reader: Reader) {
   const start = reader.position;
   reader.take(1 + 8); // proposer, nonce
@@ -77,9 +94,7 @@ function readSeatMotion(reader: Reader) {
     expiresAtMillis,
     epoch: reader.u32(),
     member: reader.u8(),
-    holder: { name: reader.name(), authorityKey: reader.key() },
-    keepsCredentials: reader.bool(),
-    nodes: reader.list(0, MOST_NODES, () => ({ group: reader.u16(), keys: readNode(reader) })),
+    ...readSeatTerms(reader),
     hash: H(Domain.motion, reader.since(start)),
   };
 }
@@ -100,19 +115,19 @@ function readEnactment(reader: Reader) {
 }
 
 /** Rule 6. */
-function checkNewKeys(roster: Roster, motion: SeatMotion): void {
+function checkNewKeys(roster: Roster, motion: SeatMotion, holder: Member): void {
   const used = new Set<string>();
   const claim = (key: Bytes) => {
     must(!used.has(hex(key)) && !roster.hasUsed(hex(key)), "a change brings back a key that has been used");
     used.add(hex(key));
   };
   const present = motion.member === roster.seats ? undefined : roster.holder(motion.member);
-  const isNewHolder = motion.holder.name !== present?.name;
+  const isNewHolder = holder.name !== present?.name;
   if (isNewHolder) {
-    const isNameTaken = roster.everyHolder().some((holder) => holder.name === motion.holder.name);
+    const isNameTaken = roster.everyHolder().some((other) => other.name === holder.name);
     must(!isNameTaken && !motion.keepsCredentials, "a new member takes over a name or credentials");
   }
-  if (isNewHolder || !same(motion.holder.authorityKey, present.authorityKey)) claim(motion.holder.authorityKey);
+  if (isNewHolder || !same(holder.authorityKey, present.authorityKey)) claim(holder.authorityKey);
   motion.nodes.forEach(({ group, keys }, i) => {
     must(group > (motion.nodes[i - 1]?.group ?? -1), "a change's nodes are out of order");
     const now = roster.keysOf(group, motion.member);
@@ -131,7 +146,13 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
   const { motion, approvals } = Reader.whole(record, readEnactment);
   must(motion.epoch === epoch, "a change is for another epoch than its proof");
   must(header.timeMillis <= motion.expiresAtMillis, "a change was enacted after it had expired");
-  checkNewKeys(roster, motion);
+  if (motion.holder) {
+    checkNewKeys(roster, motion, motion.holder);
+  } else {
+    const { members } = roster.present;
+    must(header.level >= 4 && members.includes(motion.member), "a member leaves before level 4, or has no seat");
+    must(members.length > FEWEST_MEMBERS, "a change leaves fewer than four members");
+  }
   if (motion.member === roster.seats) {
     must(header.level >= 4 && roster.seats < MOST_MEMBERS, "a seat is added before level 4, or beyond the 31st");
     const hasANodeIn = (group: number) => motion.nodes.some((node) => node.group === group);
@@ -171,10 +192,11 @@ export function applySetting(known: Roster, { neededEpoch: needed, changes, char
   must(charter.signatures.length === charter.nodes.length, "the charter does not have a signature for each node");
   const message = signedBytes("charter", roster.exchange, charter.signed);
   for (let epoch = 0; epoch <= roster.epoch; epoch++) {
-    const signed = (signature: Bytes, member: number) =>
-      verifyEd25519(roster.holder(member, epoch).authorityKey, message, signature);
-    const isOfItsSize = charter.nodes.length === roster.generationIn(epoch).seats;
-    if (isOfItsSize && charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes, epoch);
+    const { number, members } = roster.generationIn(epoch);
+    const signed = (signature: Bytes, place: number) =>
+      verifyEd25519(roster.holder(members[place]!, epoch).authorityKey, message, signature);
+    const isOfItsTime = charter.generation === number && charter.nodes.length === members.length;
+    if (isOfItsTime && charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes, epoch);
   }
   must(false, "the charter is not signed by all the members");
 }

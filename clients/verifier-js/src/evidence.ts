@@ -9,7 +9,11 @@ import { type Bytes, must, Reader, same } from "./wire.js";
 
 const gcd = (a: number, b: number): number => (b === 0 ? a : gcd(b, a % b));
 
-export function leaderOf(partition: number, view: bigint, seats: number): number {
+export function leaderOf(partition: number, view: bigint, members: number[]): number {
+  return members[placeOfLeader(partition, view, members.length)]!;
+}
+
+function placeOfLeader(partition: number, view: bigint, seats: number): number {
   const first = partition % seats;
   const turn = Number(view % BigInt(seats));
   if (turn === 0) return first;
@@ -24,7 +28,7 @@ function offenceOf(
   first: QuorumProof,
   second: QuorumProof,
   link: Header[],
-  seats: () => number,
+  members: () => number[],
 ): EvidenceVerdict["offence"] {
   const [a, b] = [first.leaf, second.leaf];
   const attestations = [first, second].filter((proof) => proof.phase === ATTEST).length;
@@ -43,7 +47,7 @@ function offenceOf(
   must(a.view === b.view, "the votes are of different views");
   if (attestations === 0) return "double-vote";
   must(
-    first.entries.length === 1 && first.entries[0]!.signer === leaderOf(a.partition, a.view, seats()),
+    first.entries.length === 1 && first.entries[0]!.signer === leaderOf(a.partition, a.view, members()),
     "such votes conflict only for the view's leader",
   );
   return "two-proposals";
@@ -65,8 +69,8 @@ export function checkEvidence(afterFirstLine: Bytes, known: Roster): EvidenceVer
     "the two proofs do not list the same signers in order",
   );
   const roster = applySetting(known, setting, group);
-  // By any other number of members, a follower could pass for the view's leader.
-  const offence = offenceOf(first, second, link, () => roster.votersIn(group, first.leaf.view).seats);
+  // Among any other members, a follower could pass for the view's leader.
+  const offence = offenceOf(first, second, link, () => roster.votersIn(group, first.leaf.view).members);
   const culprits = signers.map((member, i) => {
     const signedFirst = checkEntry(roster, group, first, first.entries[i]!, roster.tenures(group, member));
     const tenure = checkEntry(roster, group, second, second.entries[i]!, [signedFirst]);

@@ -52,15 +52,15 @@ function readPeriod(reader: Reader) {
 function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnType<typeof readEnds>[]): boolean {
   const { epoch } = ends[0]!;
   must(epoch <= roster.epoch, "a node's word is from a later epoch than the roster");
-  const { seats, quorum } = roster.generationIn(epoch);
+  const { members, quorum } = roster.generationIn(epoch);
   const underLiveKeys = ends.filter((word, i) => {
     must(word.epoch === epoch && word.member > (ends[i - 1]?.member ?? -1), "the nodes' words are out of order");
-    must(word.member < seats, "a node had no seat in the epoch of its word");
+    must(members.includes(word.member), "a node had no seat in the epoch of its word");
     const message = signedBytes("ends", roster.exchange, subject, u16(group), word.signed);
     const tenure = roster
       .tenures(group, word.member)
       .find(({ key, last }) => last >= epoch && verifyEd25519(key, message, word.signature));
-    must(tenure !== undefined, `the signature of ${roster.holder(word.member).name} is wrong`);
+    must(tenure !== undefined, `the signature of ${roster.lastName(word.member)} is wrong`);
     return !tenure.isRetired;
   });
   must(ends.length >= quorum, "too few nodes have given their word");

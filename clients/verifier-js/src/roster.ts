@@ -15,7 +15,8 @@ export interface Keys {
 /** A change of one seat that has been proved. If it names the seat after the last, it adds that one. */
 export interface Change {
   member: number;
-  holder: Member;
+  /** None if the seat's member leaves. */
+  holder: Member | undefined;
   keepsCredentials: boolean;
   /** The seat's nodes, by group. Those of other groups stay as they were. */
   nodes: Map<number, Keys>;
@@ -38,22 +39,26 @@ export interface Tenure {
 
 /** The epochs between two changes of the number of members. */
 export interface Generation {
-  seats: number;
+  number: number;
+  /** The seats that have a member, rising. */
+  members: number[];
   /** f, the most members that may lie. */
   faults: number;
   quorum: number;
   lastEpoch: number;
 }
 
-function generationOf(seats: number, lastEpoch: number): Generation {
-  const faults = Math.floor((seats - 1) / 3);
-  return { seats, faults, quorum: Math.floor((seats + faults) / 2) + 1, lastEpoch };
+function generationOf(number: number, members: number[], lastEpoch: number): Generation {
+  const faults = Math.floor((members.length - 1) / 3);
+  return { number, members, faults, quorum: Math.floor((members.length + faults) / 2) + 1, lastEpoch };
 }
 
 /** An exchange's members from the founding up to some epoch. It never changes; `with…` gives another. */
 export class Roster {
   private readonly knownTenures = new Map<string, Tenure[]>();
   private readonly generations: Generation[] = [];
+  /** How many seats there are, vacant ones included. */
+  readonly seats: number;
 
   constructor(
     readonly name: string,
@@ -66,11 +71,16 @@ export class Roster {
     /** Shared with the rosters that follow from this one: the first epoch in which any of them has each key. */
     private readonly usedSince = new Map<string, number>(),
   ) {
-    const seats = () => founders.length + this.generations.length;
-    changes.forEach((change, epochBefore) => {
-      if (change.member === seats()) this.generations.push(generationOf(seats(), epochBefore));
+    let seats = founders.length;
+    let members = [...founders.keys()];
+    const endIn = (epoch: number) => this.generations.push(generationOf(this.generations.length, members, epoch));
+    changes.forEach(({ member, holder }, epochBefore) => {
+      if (holder && member < seats) return;
+      endIn(epochBefore);
+      members = holder ? [...members, seats++] : members.filter((seat) => seat !== member);
     });
-    this.generations.push(generationOf(seats(), this.epoch));
+    endIn(this.epoch);
+    this.seats = seats;
     const last = changes.at(-1);
     for (const key of last ? keysOf(last) : this.everyKey()) {
       usedSince.set(key, Math.min(this.epoch, usedSince.get(key) ?? Infinity));
@@ -89,10 +99,6 @@ export class Roster {
     return this.generations.at(-1)!;
   }
 
-  get seats(): number {
-    return this.present.seats;
-  }
-
   generationIn(epoch: number): Generation {
     return this.generations.find((generation) => epoch <= generation.lastEpoch) ?? this.present;
   }
@@ -100,13 +106,18 @@ export class Roster {
   /** The members who vote in that view of the group. */
   votersIn(group: number, view: bigint): Generation {
     const generation = this.generations[Number((view >> 32n) & 0xffn)];
-    must(generation !== undefined, "a view is of more members than the roster has");
-    must(generation.seats >= this.firstNodesOf(group).length, "a view is of fewer members than its group began with");
+    must(generation !== undefined, "a view is of a later generation than the roster");
+    must(generation.lastEpoch >= this.firstEpochOf(group), "a view is older than its group's charter");
     return generation;
   }
 
-  private firstNodesOf(group: number): Keys[] {
-    return (group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group]) ?? [];
+  private firstEpochOf(group: number): number {
+    return group === this.chartered?.group ? this.chartered.signedIn : 0;
+  }
+
+  private firstNodeOf(group: number, member: number): Keys | undefined {
+    const nodes = group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group];
+    return nodes?.[this.generationIn(this.firstEpochOf(group)).members.indexOf(member)];
   }
 
   withChange(change: Change): Roster {
@@ -135,9 +146,15 @@ export class Roster {
 
   holder(member: number, epoch = this.epoch): Member {
     const change = this.changes.findLast((change, i) => i < epoch && change.member === member);
-    const holder = change?.holder ?? this.founders[member];
+    const holder = change ? change.holder : this.founders[member];
     must(holder !== undefined, `there is no member ${member}`);
     return holder;
+  }
+
+  /** That of the seat's present member, or of the one that has left it. */
+  lastName(member: number): string {
+    const departure = this.changes.findIndex((change) => change.member === member && !change.holder);
+    return this.holder(member, departure < 0 ? this.epoch : departure).name;
   }
 
   /** The authority keys whose credentials counted for a seat in an epoch. */
@@ -146,7 +163,8 @@ export class Roster {
       .slice(0, epoch)
       .filter((change) => change.member === member)
       .reduce(
-        (keys, change) => [change.holder.authorityKey, ...(change.keepsCredentials ? keys : [])],
+        (keys, { holder, keepsCredentials }) =>
+          holder ? [holder.authorityKey, ...(keepsCredentials ? keys : [])] : [],
         this.foundingKeysOf(member),
       );
   }
@@ -158,7 +176,7 @@ export class Roster {
 
   /** Whether a change of level 3 or later brought this key in, so that it may sign its member's name into credentials. */
   signsItsName(member: number, issuer: Bytes): boolean {
-    const first = this.changes.find((change) => change.member === member && same(change.holder.authorityKey, issuer));
+    const first = this.changes.find((it) => it.member === member && it.holder && same(it.holder.authorityKey, issuer));
     return first !== undefined && first.level >= 3 && !this.foundingKeysOf(member).some((key) => same(key, issuer));
   }
 
@@ -183,18 +201,28 @@ export class Roster {
   }
 
   private findTenures(group: number, member: number): Tenure[] {
-    const node = this.firstNodesOf(group)[member];
+    const node = this.firstNodeOf(group, member);
+    const hadLeft = this.changes.some((it, i) => i < this.firstEpochOf(group) && it.member === member && !it.holder);
+    must(!hadLeft, `member ${member} had left before group ${group} was added`);
     const tenures: Tenure[] = [];
     if (node) {
-      const owner = this.holder(member, group === this.chartered?.group ? this.chartered.signedIn : 0).name;
+      const owner = this.holder(member, this.firstEpochOf(group)).name;
       tenures.push({ key: node.signing, owner, first: 0, last: this.epoch, isRetired: false });
     }
     this.changes.forEach((change, epochBefore) => {
-      const key = change.member === member ? change.nodes.get(group)?.signing : undefined;
+      if (change.member !== member) return;
+      const key = change.nodes.get(group)?.signing;
       const before = tenures[0];
-      if (key && !(before && same(key, before.key))) {
-        if (before) Object.assign(before, { last: epochBefore, isRetired: true });
-        tenures.unshift({ key, owner: change.holder.name, first: epochBefore + 1, last: this.epoch, isRetired: false });
+      const isNew = key && !(before && same(key, before.key));
+      if (before && (isNew || !change.holder)) Object.assign(before, { last: epochBefore, isRetired: true });
+      if (isNew) {
+        tenures.unshift({
+          key,
+          owner: change.holder!.name,
+          first: epochBefore + 1,
+          last: this.epoch,
+          isRetired: false,
+        });
       }
     });
     must(tenures.length > 0, `the roster has no node of member ${member} in group ${group}`);
@@ -203,7 +231,7 @@ export class Roster {
 
   /** Everyone who holds a seat or has held one. */
   everyHolder(): Member[] {
-    return [...this.founders, ...this.changes.map((change) => change.holder)];
+    return [...this.founders, ...this.changes.flatMap((change) => change.holder ?? [])];
   }
 
   /** Every authority and signing key of the founding and the changes, in hexadecimal. */
@@ -221,5 +249,5 @@ export class Roster {
 }
 
 function keysOf({ holder, nodes }: Change): string[] {
-  return [holder.authorityKey, ...[...nodes.values()].map((node) => node.signing)].map(hex);
+  return holder ? [holder.authorityKey, ...[...nodes.values()].map((node) => node.signing)].map(hex) : [];
 }

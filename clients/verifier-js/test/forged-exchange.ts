@@ -32,6 +32,10 @@ export class ForgedExchange {
   /** By epoch. */
   readonly beganAt = [0n];
   readonly holdersIn;
+  /** By number, the seats that have a member. */
+  readonly generations;
+  /** By epoch. */
+  readonly generationIn = [0];
 
   constructor(
     seats: number,
@@ -40,6 +44,7 @@ export class ForgedExchange {
   ) {
     this.holders = upTo(seats).map((member) => ({ name: `m${member}`, authority: Signer.named(`m${member}`) }));
     this.holdersIn = [[...this.holders]];
+    this.generations = [upTo(seats)];
     this.nodes = upTo(FOUNDING_GROUPS + 1).map((group) =>
       upTo(seats).map((member) => [{ signer: Signer.named(`node ${group} ${member}`), since: 0 }]),
     );
@@ -62,9 +67,13 @@ export class ForgedExchange {
     return this.holdersIn[epoch]?.length ?? this.seats;
   }
 
+  membersIn(epoch: number): number[] {
+    return this.generations[this.generationIn[epoch] ?? this.generations.length - 1]!;
+  }
+
   /** Usually one of that epoch's generation. */
   viewIn(epoch: number): bigint {
-    const generation = this.flaws.small("generation", this.seatsIn(epoch) - this.seatsIn(0), 255);
+    const generation = this.flaws.small("generation", this.generations.indexOf(this.membersIn(epoch)), 255);
     return (BigInt(Math.abs(generation)) << 32n) + BigInt(this.dice.below(30));
   }
 
@@ -148,13 +157,17 @@ export class ForgedExchange {
   /** Usually a quorum, in rising order. */
   signers(place: string, epoch: number, count?: number): number[] {
     const seats = this.seatsIn(epoch);
-    const quorum = Math.floor((seats + Math.floor((seats - 1) / 3)) / 2) + 1;
+    const members = this.membersIn(epoch);
+    const quorum = Math.floor((members.length + Math.floor((members.length - 1) / 3)) / 2) + 1;
     const usual = count ?? quorum + this.dice.below(2);
-    const signers = this.dice.some(this.flaws.small(`number of ${place}`, usual, quorum - 1), seats);
+    const signers = this.dice
+      .some(this.flaws.small(`number of ${place}`, usual, quorum - 1), members.length)
+      .map((place) => members[place] ?? place);
+    const stranger = upTo(seats).find((seat) => !members.includes(seat)) ?? seats;
     const repeated = [...signers.slice(0, -1), signers[0] ?? 0];
     const [doubled, withStranger] = [
       [...signers, signers[0] ?? 0],
-      [...signers, seats],
+      [...signers, stranger],
     ];
     return this.flaws.either(`list of ${place}`, signers, signers.toReversed(), repeated, doubled, withStranger);
   }

@@ -58,14 +58,10 @@ function evidence(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Byt
   const link = log.headers(flaws.either("link", isFork ? dice.below(3) : 0, 1, 256, 257));
   const second = { ...log.head, view: isFork ? exchange.viewIn(exchange.epoch) : first.view };
   const isAboutLeader = !isFork && phases.includes(2) && !flaws.at("not the leader");
-  const seats = flaws.either(
-    "leader's roster",
-    exchange.seatsIn(0) + Number(first.view >> 32n),
-    exchange.seats,
-    exchange.seatsIn(0),
-  );
+  const ofView = exchange.generations[Number(first.view >> 32n)] ?? exchange.membersIn(0);
+  const members = flaws.either("leader's roster", ofView, ...exchange.generations, [...ofView.keys()]);
   const signers = isAboutLeader
-    ? [leaderOf(log.partition, first.view, seats)]
+    ? [leaderOf(log.partition, first.view, members)]
     : exchange.signers("culprits", exchange.epoch, 1 + dice.below(3));
   const epoch = dice.below(exchange.epoch + 1);
   return concat(

@@ -77,7 +77,15 @@ export class ForgedLog {
     const app = Signer.named("app");
     const craftedKey = flaws.at("crafted app key") ? app.craftKey(dice) : undefined;
     const seats = exchange.seatsIn(this.epoch);
-    const member = flaws.small("app's member", dice.below(seats), seats, exchange.seats, 31, 255);
+    const member = flaws.small(
+      "app's member",
+      dice.pick(exchange.membersIn(this.epoch)),
+      dice.below(seats),
+      seats,
+      exchange.seats,
+      31,
+      255,
+    );
     const appId = concat(u8(member), exchange.name("app's name", "desk"), craftedKey ?? app.key, AGREEMENT_KEY);
     const start = concat(
       appId,

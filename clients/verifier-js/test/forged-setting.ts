@@ -11,12 +11,24 @@ const EDGES = [
 ];
 const ODD_REASONS = ["", "語".repeat(500), "a".repeat(501), "a\n", ...EDGES.map((code) => String.fromCodePoint(code))];
 
+/** A member's leaving, and what makes it in the exchange. Its keys stay at hand. */
+function departure(exchange: ForgedExchange) {
+  const { dice, flaws } = exchange;
+  const members = exchange.membersIn(exchange.epoch);
+  const member = flaws.either("leaver", dice.pick(members), ...upTo(exchange.seats + 1), 255);
+  const encoded = concat(u32(flaws.u32("change's epoch", exchange.epoch + 1)), u8(member), text(""));
+  const apply = () => exchange.generations.push(members.filter((seat) => seat !== member));
+  return { encoded, apply, resizes: true };
+}
+
 /** A change of one seat, and what makes it in the exchange. */
 function seatChange(exchange: ForgedExchange) {
   const { dice, flaws, holders, nodes } = exchange;
   const epoch = exchange.epoch + 1;
+  const members = exchange.membersIn(exchange.epoch);
+  if (members.length > 4 ? dice.oneIn(3) : flaws.at("three are left")) return departure(exchange);
   const addsASeat = dice.oneIn(4);
-  const member = addsASeat ? exchange.seats : dice.below(exchange.seats);
+  const member = addsASeat ? exchange.seats : flaws.either("any seat", dice.pick(members), ...upTo(exchange.seats));
   const present = holders[member] ?? holders[0]!;
   const usedKeys = [
     ...holders.map((it) => it.authority),
@@ -48,17 +60,16 @@ function seatChange(exchange: ForgedExchange) {
     u8(flaws.either("keeps credentials", isNewHolder ? 0 : dice.below(2), 1, 2)),
     list(listed.map(({ group, signer }) => concat(u16(group), exchange.node(signer)))),
   );
-  const apply = (height: bigint) => {
+  const apply = () => {
     holders[member] = holder;
     if (addsASeat) nodes.forEach((group, i) => group.push([{ signer: Signer.named(`node ${i} ${member}`), since: 0 }]));
     for (const { group, signer } of listed) {
       const keys = nodes[group]?.[member];
       if (keys && keys[0]!.signer !== signer) keys.unshift({ signer, since: epoch });
     }
-    exchange.beganAt.push(height);
-    exchange.holdersIn.push([...holders]);
+    if (addsASeat) exchange.generations.push([...members, member]);
   };
-  return { encoded, apply, addsASeat };
+  return { encoded, apply, resizes: addsASeat };
 }
 
 function epochProof(exchange: ForgedExchange): Bytes {
@@ -88,7 +99,7 @@ function epochProof(exchange: ForgedExchange): Bytes {
     flaws.either("enacting epoch", exchange.epoch, 0),
     flaws.either("enacting height", 10n * BigInt(exchange.epoch + 1), 0n, exchange.beganAt.at(-1)! - 1n),
   );
-  if (change.addsASeat) log.levels = [flaws.either("level of a new seat", 4, 3)];
+  if (change.resizes) log.levels = [flaws.either("level of a resize", 4, 3)];
   const batch = log.batch(flaws.either("company", [[enactment]], [[enactment, rest]], [[enactment], [enactment]]));
   const height = log.head.height;
   const proof = concat(
@@ -96,20 +107,29 @@ function epochProof(exchange: ForgedExchange): Bytes {
     batch,
     log.certificate(flaws.at("anchored change")),
   );
-  change.apply(height);
+  change.apply();
+  exchange.beganAt.push(height);
+  exchange.holdersIn.push([...holders]);
+  exchange.generationIn.push(exchange.generations.length - 1);
   return proof;
 }
 
-function charter(exchange: ForgedExchange, group: number, holders: ForgedExchange["holders"]): Bytes {
+function charter(exchange: ForgedExchange, group: number, epoch: number): Bytes {
   const { flaws } = exchange;
-  const seats = holders.length;
+  const members = exchange.membersIn(epoch);
+  const seats = members.length;
   const first = (member: number) => exchange.nodes[FOUNDING_GROUPS]![member]?.at(-1)!.signer ?? Signer.named("extra");
   const nodes = upTo(flaws.small("charter's nodes", seats)).map((member) =>
-    exchange.node(flaws.either("charter's key", first(member), first(0), Signer.named("node 0 0"))),
+    exchange.node(flaws.either("charter's key", first(members[member] ?? member), first(0), Signer.named("node 0 0"))),
   );
-  const body = concat(u16(flaws.small("charter's group", group)), list(nodes));
+  const generation = Math.abs(flaws.small("charter's generation", exchange.generationIn[epoch]!, 0, 255));
+  const statesIt = generation > 0 || flaws.at("the founders' charter states its generation");
+  const marker = statesIt ? concat(u16(0), u8(generation)) : new Uint8Array();
+  const body = concat(marker, u16(flaws.small("charter's group", group)), list(nodes));
   const signatures = upTo(flaws.small("charter's signatures", seats)).map((member) => {
-    const { authority } = flaws.either("charter's epoch", holders, exchange.holders)[member % seats]!;
+    const { authority } = flaws.either("charter's epoch", exchange.holdersIn[epoch]!, exchange.holders)[
+      members[member % seats]!
+    ]!;
     return exchange.sign(authority, "charter", body);
   });
   return concat(body, list(signatures));
@@ -124,6 +144,6 @@ export function forgeSetting(exchange: ForgedExchange, group: number): Bytes {
     ...proofs,
   ]);
   const hasCharter = group >= FOUNDING_GROUPS !== flaws.at("charter or none");
-  const itsCharter = hasCharter ? charter(exchange, group, dice.pick(exchange.holdersIn)) : undefined;
+  const itsCharter = hasCharter ? charter(exchange, group, dice.below(exchange.epoch + 1)) : undefined;
   return concat(list(changes), ...(itsCharter ? [u8(1), itsCharter] : [u8(0)]));
 }

@@ -89,6 +89,6 @@ final class SafeText {
     }
 
     static String memberNames(Roster roster, List<Integer> members) {
-        return members.stream().sorted().map(roster::memberName).collect(Collectors.joining(", "));
+        return members.stream().sorted().map(roster::lastNameOf).collect(Collectors.joining(", "));
     }
 }

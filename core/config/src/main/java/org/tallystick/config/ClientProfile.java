@@ -115,7 +115,7 @@ public record ClientProfile(
                 roster,
                 keys,
                 credential,
-                in.has("home") ? in.member("home", roster) : member,
+                in.has("home") && !roster.isFormerMember(in.text("home")) ? in.member("home", roster) : member,
                 TopicKeyring.parse(in).rememberingIn(KeyFolder.beside(in.file())),
                 memory,
                 in.has("mirrors") ? in.listOf("mirrors", MirrorAddress::parse, "MEMBER/APP@HOST:PORT") : List.of());

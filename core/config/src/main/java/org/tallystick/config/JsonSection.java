@@ -164,6 +164,9 @@ public final class JsonSection {
     /** The number of the member whom the setting names. */
     public int member(String name, Roster roster) {
         int member = roster.memberNames().indexOf(text(name));
+        if (roster.isFormerMember(text(name))) {
+            throw wrong(name, "names " + text(name) + ", which has left the exchange");
+        }
         if (!roster.hasSeat(member)) {
             throw wrong(name, "must be one of the roster's members: " + String.join(", ", roster.presentNames()));
         }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -17,7 +18,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 
 /** Reads one page of a partition's chain from the store. One page is read at a time, however many ask. */
@@ -116,11 +117,13 @@ final class ChainPages {
         return names;
     }
 
-    /** A seat may since have gone to another member, who must not be named for this batch. */
+    /** A seat may since have gone to another member, who must not be named for this batch. A vacant one has no name. */
     private List<String> membersAt(BatchHeader header) {
         Roster latest = roster.get();
-        return latest.seatHistory().membersIn(Math.min(header.epoch(), latest.epoch())).stream()
-                .map(Member::name)
+        int epoch = Math.min(header.epoch(), latest.epoch());
+        Generation then = latest.seatHistory().generationIn(epoch);
+        return IntStream.range(0, then.seatCount())
+                .mapToObj(seat -> then.hasSeat(seat) ? latest.memberNameIn(epoch, seat) : "")
                 .toList();
     }
 

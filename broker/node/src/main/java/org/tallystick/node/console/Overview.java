@@ -43,6 +43,7 @@ record Overview(
     record Peer(
             String name,
             String address,
+            boolean hasLeft,
             boolean isHeard,
             boolean isVoting,
             boolean isSlow,
@@ -61,8 +62,9 @@ record Overview(
         ReplicaStatus status = healthSampler.status();
         List<Peer> members = IntStream.range(0, seat.size())
                 .mapToObj(member -> new Peer(
-                        roster.memberName(member),
+                        roster.lastNameOf(member),
                         roster.group(seat.groupId()).node(member).peerAddress().toString(),
+                        !seat.generation().hasSeat(member),
                         member == seat.member() || status.alive().get(member),
                         status.voting().get(member),
                         status.slow().get(member),

@@ -101,11 +101,11 @@ public final class ExchangeFolder {
     }
 
     public Path memberFolder(int member) {
-        return path.resolve(roster.memberName(member));
+        return path.resolve(roster.lastNameOf(member));
     }
 
     public Path nodeFolder(int member, int group) {
-        return group == 0 ? memberFolder(member) : path.resolve(roster.memberName(member) + "-g" + group);
+        return group == 0 ? memberFolder(member) : path.resolve(roster.lastNameOf(member) + "-g" + group);
     }
 
     public Path configFile(int member) {

@@ -170,7 +170,7 @@ final class EvidenceVectors extends ProofVector.Maker {
         valid("leader-among-five", twoProposals(five, view, leader), four.roster, "'offence':'two-proposals'");
         int byFour = LeaderSchedule.leader(ProofFactory.PARTITION, view, 4);
         invalid("follower-that-would-lead-four", twoProposals(five, view, byFour), four.roster, "honest follower");
-        invalid("added-seat-left-out", twoProposals(four, view, byFour), four.roster, "more members");
+        invalid("added-seat-left-out", twoProposals(four, view, byFour), four.roster, "a later generation");
         valid(
                 "leader-among-four",
                 twoProposals(five, 5, LeaderSchedule.leader(ProofFactory.PARTITION, 5, 4)),
@@ -191,6 +191,25 @@ final class EvidenceVectors extends ProofVector.Maker {
                 file(five, five.votes(Phase.PREPARE, view, rival, 4), five.votes(Phase.COMMIT, view, first, 4)),
                 four.roster,
                 "'name':'joiner-4','retired':false");
+
+        ProofFactory shrunk = grownTo(5).without(1);
+        long later = shrunk.view + 4;
+        int place = LeaderSchedule.leader(ProofFactory.PARTITION, later, 4);
+        valid(
+                "leader-beyond-a-vacant-seat",
+                twoProposals(shrunk, later, place + 1),
+                four.roster,
+                "'offence':'two-proposals'");
+        invalid(
+                "follower-that-would-lead-without-it",
+                twoProposals(shrunk, later, place),
+                four.roster,
+                "honest follower");
+        valid(
+                "former-member",
+                file(shrunk, five.votes(Phase.PREPARE, view, rival, 1), five.votes(Phase.COMMIT, view, first, 1)),
+                four.roster,
+                "'name':'north-port','retired':true");
     }
 
     private byte[] twoProposals(ProofFactory exchange, long view, int signer) {

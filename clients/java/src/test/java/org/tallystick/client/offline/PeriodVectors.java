@@ -108,6 +108,21 @@ final class PeriodVectors extends ProofVector.Maker {
         invalid("three-words-of-five", file.apply(word(five, idle, 0, 1, 2)), founders, "too few nodes");
         valid("three-words-of-four", file.apply(word(five, founders, idle, 0, 1, 2)), founders, "'conclusive':true");
         invalid("word-before-its-seat", file.apply(word(five, founders, idle, 0, 1, 4)), founders, "had no seat");
+
+        ProofFactory shrunk = grownTo(5).without(1);
+        Function<Word, byte[]> later = said -> period(shrunk, 0, LATER, List.of(said), EMPTY, EMPTY, EMPTY);
+        valid("three-words-of-those-who-stay", later.apply(word(shrunk, idle, 0, 2, 4)), founders, "'conclusive':true");
+        invalid("word-after-leaving", later.apply(word(shrunk, idle, 0, 1, 2)), founders, "had no seat");
+        valid(
+                "word-before-leaving",
+                later.apply(word(shrunk, five.roster, idle, 0, 1, 2, 3)),
+                founders,
+                "'conclusive':true");
+        invalid(
+                "three-words-before-leaving",
+                later.apply(word(shrunk, five.roster, idle, 0, 2, 4)),
+                founders,
+                "too few nodes");
     }
 
     private CertifiedHeader header(Batch batch) {

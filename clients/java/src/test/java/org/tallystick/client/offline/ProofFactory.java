@@ -112,9 +112,9 @@ final class ProofFactory {
 
     /** Of the present members. */
     int[] quorum() {
-        return roster.members().size() == 7
+        return roster.generation().mask() == 0x7f
                 ? QUORUM
-                : IntStream.range(0, roster.generation().quorum()).toArray();
+                : roster.seats().limit(roster.generation().quorum()).toArray();
     }
 
     private List<PrivateKeys> freshKeys(int count) {
@@ -306,11 +306,13 @@ final class ProofFactory {
     void addGroup() {
         group = groups.size();
         groups.add(freshKeys(authorities.size()));
-        var draft = new Charter(group, groupOf(groups.get(group)), List.of());
-        List<Signature> signatures = authorities.stream()
+        Group nodes = groupOf(roster.seats().mapToObj(groups.get(group)::get).toList());
+        Charter draft = new Charter(group, nodes, List.of()).draftFor(roster);
+        List<Signature> signatures = roster.seats()
+                .mapToObj(authorities::get)
                 .map(authority -> authority.sign(draft.message(roster.exchange())))
                 .toList();
-        roster = roster.with(new Charter(group, draft.group(), signatures));
+        roster = roster.with(draft.with(signatures));
     }
 
     /** Gives the seat a new node, and a new authority too if the name is another. */
@@ -335,14 +337,26 @@ final class ProofFactory {
 
     /** Adds seats one at a time, each with a node in every group. */
     void growTo(int size) throws InvalidProofException {
+        while (roster.members().size() < size) {
+            resize(newSeat());
+        }
+    }
+
+    /** Their keys stay at hand. */
+    ProofFactory without(int... leavers) throws InvalidProofException {
+        for (int seat : leavers) {
+            resize(SeatChange.leaving(roster.epoch() + 1, seat));
+        }
+        return this;
+    }
+
+    private void resize(SeatChange change) throws InvalidProofException {
         int ownGroup = group;
         group = 0;
-        for (int seat = roster.members().size(); seat < size; seat++) {
-            EpochProof link = link(newSeat(), TIME_MILLIS + 1000, quorum());
-            roster = link.extend(roster);
-            governance = link.batch().head();
-            view = roster.generation().firstView(0);
-        }
+        EpochProof link = link(change, TIME_MILLIS + 1000, quorum());
+        roster = link.extend(roster);
+        governance = link.batch().head();
+        view = roster.generation().firstView(0);
         group = ownGroup;
     }
 

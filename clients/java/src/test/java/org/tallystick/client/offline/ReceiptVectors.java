@@ -66,6 +66,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         addRosterChanges();
         addAnchors();
         addSeats();
+        addDepartures();
         addPlacements();
         addGroups();
         addCredentials();
@@ -242,6 +243,114 @@ final class ReceiptVectors extends ProofVector.Maker {
                 records);
     }
 
+    private void addDepartures() throws InvalidProofException {
+        Roster founders = grownTo(4).roster;
+        ProofFactory seven = grownTo(7);
+        ProofFactory six = grownTo(7).without(1);
+        ChainHead start = seven.genesis(ProofFactory.PARTITION);
+        Credential leavers =
+                Credential.issue(seven.roster, seven.authorities.get(1), new AppId(1, "desk", seven.app.publicKeys()));
+        Batch old = seven.batch(start, seven.slice(leavers, "Before"));
+        QuorumProof withLeavers = seven.votes(Phase.ATTEST, seven.view, old, 1, 2, 3, 4, 5);
+        byte[] before = with(seven, old, withLeavers);
+        valid("former-member", before, six.roster, "'member':'north-port'");
+        valid("two-signers-stay", before, grownTo(7).without(1, 2, 3).roster, "'conclusive':true");
+        ProofFactory ten = grownTo(10).without(1, 2, 3, 4, 9, 8);
+        valid("one-signer-stays", before, ten.roster, "'conclusive':false");
+        valid(
+                "one-signer-stays-anchored",
+                with(ten, old, withLeavers.with(ten.anchor(List.of(old), 1, ten.view))),
+                founders,
+                "'conclusive':true");
+
+        Batch later = six.batch(start, "After");
+        valid(
+                "four-of-the-remaining-six",
+                with(six, later, six.votes(Phase.ATTEST, six.view, later, 0, 2, 5, 6)),
+                founders,
+                "'conclusive':true");
+        invalid(
+                "leaver-in-a-later-view",
+                with(six, old, seven.votes(Phase.ATTEST, six.view, old, 0, 1, 5, 6)),
+                founders,
+                "not a member");
+        invalid(
+                "smaller-quorum-in-an-earlier-view",
+                with(six, old, six.votes(Phase.ATTEST, seven.view, old, 0, 2, 5, 6)),
+                founders,
+                "too few");
+        invalid(
+                "new-batch-by-the-earlier-members",
+                with(six, later, six.votes(Phase.ATTEST, seven.view, later, 0, 2, 3, 5, 6)),
+                founders,
+                "before the batch's epoch");
+        Batch late = six.batch(start, six.slice(leavers, "Too late"));
+        invalid("publisher-that-has-left", with(six, late, six.certified(late).certificate()), founders, "credential");
+
+        Receipt any = six.receipt(six.certified(later));
+        long expiry = ProofFactory.TIME_MILLIS + 1000;
+        int next = six.roster.epoch() + 1;
+        invalid(
+                "approved-by-a-former-member",
+                with(any, null, List.of(six.link(SeatChange.leaving(next, 6), expiry, 0, 1, 2, 3))),
+                six.roster,
+                "approval of 4");
+        invalid(
+                "leaving-twice",
+                with(any, null, List.of(six.link(SeatChange.leaving(next, 1), expiry, six.quorum()))),
+                six.roster,
+                "has left");
+        var successor = new Member("successor", SigningKey.generate(six.random).verifyingKey());
+        SeatChange refill = six.change(1, successor, false, PrivateKeys.generate(six.random));
+        invalid(
+                "vacant-seat-filled",
+                with(any, null, List.of(six.link(refill, expiry, six.quorum()))),
+                six.roster,
+                "never filled");
+        ProofFactory four = grownTo(4);
+        invalid(
+                "three-members-left",
+                with(
+                        four.receipt(four.certified(four.batch(start, "Four"))),
+                        null,
+                        List.of(four.link(SeatChange.leaving(1, 3), expiry, four.quorum()))),
+                founders,
+                "at least 4");
+
+        ProofFactory chartered = grownTo(5).without(1);
+        long ofFive = grownTo(5).view;
+        chartered.addGroup();
+        valid(
+                "group-chartered-beside-a-vacant-seat",
+                chartered
+                        .receipt(chartered.certified(chartered.batch(start, "New")))
+                        .encode(),
+                founders,
+                "'group':1");
+        Batch backdated =
+                Batch.after(start, 1, 0, ProofFactory.TIME_MILLIS, 0, List.of(chartered.slice(0, "Backdated")));
+        invalid(
+                "founders-view-in-a-group-of-their-size",
+                with(chartered, backdated, chartered.votes(Phase.ATTEST, 0, backdated, 0, 2, 3)),
+                founders,
+                "older than the group");
+        invalid(
+                "larger-view-from-before-the-charter",
+                with(chartered, backdated, chartered.votes(Phase.ATTEST, ofFive, backdated, 0, 2, 3, 4)),
+                founders,
+                "older than the group");
+        ProofFactory shrunk = grownTo(7);
+        shrunk.addGroup();
+        Batch inGroup = shrunk.batch(start, "Chartered by seven");
+        QuorumProof byLeavers = shrunk.votes(Phase.ATTEST, shrunk.view, inGroup, 1, 2, 3, 4, 5);
+        shrunk.growTo(8);
+        valid(
+                "leavers-in-an-added-group",
+                with(shrunk.without(1, 2, 3, 4), inGroup, byLeavers),
+                founders,
+                "'conclusive':false");
+    }
+
     private void addSeats() throws InvalidProofException {
         ProofFactory four = grownTo(4);
         ProofFactory five = grownTo(5);
@@ -284,7 +393,7 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "view-of-more-members",
                 with(four, old, four.votes(Phase.ATTEST, five.view, old, 0, 1, 2, 3)),
                 founders,
-                "more members");
+                "a later generation");
         Batch early = four.batch(start, four.slice(newcomers, "Too early"));
         invalid(
                 "publisher-before-its-seat",
@@ -327,7 +436,7 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "quorum-from-before-the-charter",
                 with(young, backdated, young.votes(Phase.ATTEST, 0, backdated, 0, 1, 2)),
                 founders,
-                "fewer members");
+                "older than the group");
     }
 
     private void addCharters() {

@@ -327,6 +327,11 @@ public final class Roster {
         return member < members.size() ? members.get(member).name() : nameOfNobody(member);
     }
 
+    /** True if a member of that name has left, or has been replaced. */
+    public boolean isFormerMember(String member) {
+        return !seatHistory.authoritiesOf(member).isEmpty() && !memberNames().contains(member);
+    }
+
     /** To show to people: the seat's present holder, or the member that has left it. */
     public String lastNameOf(int seat) {
         return hasLeft(seat) ? seatHistory.lastHolderOf(seat).name() : memberName(seat);

@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.crypto.Accumulator;
-import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
@@ -28,7 +25,6 @@ import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.trust.RosterProof;
 
 /** An exchange that grows from four members, one seat at a time. */
 class AddedSeatsTest extends ScriptedRosters {
@@ -143,8 +139,8 @@ class AddedSeatsTest extends ScriptedRosters {
     @Test
     void aCharterIsSignedByAllOfItsOwnTimeAndItsGroupHasNoEarlierQuorum() throws InvalidProofException {
         Roster five = grownTo(5);
-        Roster withGroup = five.with(charter(5));
-        Charter ofFour = charter(4);
+        Roster withGroup = five.with(charter(five));
+        Charter ofFour = charter(founding);
 
         assertThat(ofFour.wasSignedByAllOf(five)).isTrue();
         assertThat(ofFour.isSignedByAllOf(five)).isFalse();
@@ -191,45 +187,5 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(warnings).containsOnlyKeys(10, 13);
         assertThat(warnings.get(10)).contains("before epoch 1 ");
         assertThat(warnings.get(13)).contains("before epoch 3 ");
-    }
-
-    private static boolean convicts(Evidence evidence, Roster roster) {
-        try {
-            return !evidence.verify(verifierOf(roster)).culprits().isEmpty();
-        } catch (InvalidProofException e) {
-            return false;
-        }
-    }
-
-    private static Verifier verifierOf(Roster roster) {
-        return new Verifier(roster, RosterProof.CHECKED);
-    }
-
-    private Charter charter(int size) {
-        var group = new Group(Stream.generate(() -> entry(PrivateKeys.generate(random)))
-                .limit(size)
-                .toList());
-        byte[] message = new Charter(1, group, List.of()).message(founding.exchange());
-        return new Charter(
-                1,
-                group,
-                authorities.stream().limit(size).map(key -> key.sign(message)).toList());
-    }
-
-    private Roster grownTo(int size) throws InvalidProofException {
-        Roster roster = founding;
-        while (roster.members().size() < size) {
-            roster = link(roster, newSeat(roster)).extend(roster);
-        }
-        return roster;
-    }
-
-    private SeatChange newSeat(Roster roster) {
-        int seat = roster.members().size();
-        authorities.add(SigningKey.generate(random));
-        nodes.add(PrivateKeys.generate(random));
-        var holder = new Member("m" + seat, authorities.get(seat).verifyingKey());
-        return new SeatChange(
-                roster.epoch() + 1, seat, holder, false, List.of(new SeatChange.Node(0, entry(nodes.get(seat)))));
     }
 }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
@@ -25,6 +25,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
@@ -32,6 +33,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.trust.RosterProof;
 
 /** Four founders with their secret keys, which sign whatever a test asks for. */
 abstract class ScriptedRosters {
@@ -63,6 +65,47 @@ abstract class ScriptedRosters {
                 List.of(new Group(nodes.stream().map(ScriptedRosters::entry).toList())));
     }
 
+    static boolean convicts(Evidence evidence, Roster roster) {
+        try {
+            return !evidence.verify(verifierOf(roster)).culprits().isEmpty();
+        } catch (InvalidProofException e) {
+            return false;
+        }
+    }
+
+    static Verifier verifierOf(Roster roster) {
+        return new Verifier(roster, RosterProof.CHECKED);
+    }
+
+    /** For group 1, by that roster's members. */
+    Charter charter(Roster signers) {
+        var group = new Group(signers.seats()
+                .mapToObj(seat -> entry(PrivateKeys.generate(random)))
+                .toList());
+        Charter draft = new Charter(1, group, List.of()).draftFor(signers);
+        byte[] message = draft.message(founding.exchange());
+        return draft.with(signers.seats()
+                .mapToObj(seat -> authorities.get(seat).sign(message))
+                .toList());
+    }
+
+    Roster grownTo(int size) throws InvalidProofException {
+        Roster roster = founding;
+        while (roster.members().size() < size) {
+            roster = link(roster, newSeat(roster)).extend(roster);
+        }
+        return roster;
+    }
+
+    SeatChange newSeat(Roster roster) {
+        int seat = roster.members().size();
+        authorities.add(SigningKey.generate(random));
+        nodes.add(PrivateKeys.generate(random));
+        var holder = new Member("m" + seat, authorities.get(seat).verifyingKey());
+        return new SeatChange(
+                roster.epoch() + 1, seat, holder, false, List.of(new SeatChange.Node(0, entry(nodes.get(seat)))));
+    }
+
     static NodeEntry entry(PrivateKeys keys) {
         return new NodeEntry(keys.publicKeys(), new Address("host", 1), new Address("host", 2));
     }
@@ -92,7 +135,7 @@ abstract class ScriptedRosters {
     }
 
     static List<Integer> quorumOf(Roster roster) {
-        return IntStream.range(0, roster.generation().quorum()).boxed().toList();
+        return roster.seats().limit(roster.generation().quorum()).boxed().toList();
     }
 
     /** Of a governance log that holds one batch for each epoch so far. */

@@ -19,7 +19,8 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
     record Checked(long view, boolean standsAlone) {}
 
     /** @param added the signing keys of the receipt's charter, under its group */
-    ReceiptHeader readCertifiedHeader(WireInput in, Map<Integer, List<byte[]>> added) throws InvalidReceiptException {
+    ReceiptHeader readCertifiedHeader(WireInput in, Map<Integer, RosterKeys.FirstKeys> added)
+            throws InvalidReceiptException {
         int count = in.u32();
         require(count >= 1 && count <= MAX_HEADERS, "it has no header, or too many");
         ReceiptHeader first = ReceiptHeader.read(in);
@@ -30,14 +31,15 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
             last = next;
         }
         int group = last.group();
-        List<byte[]> keys = added.isEmpty() && group < roster.groups().size()
-                ? roster.groups().get(group)
-                : added.getOrDefault(group, List.of());
+        RosterKeys.FirstKeys keys = added.isEmpty() && group < roster.groups().size()
+                ? new RosterKeys.FirstKeys(0, roster.groups().get(group))
+                : added.getOrDefault(group, new RosterKeys.FirstKeys(0, List.of()));
         checkCertificate(in, last, keys);
         return first;
     }
 
-    Checked checkCertificate(WireInput in, ReceiptHeader header, List<byte[]> keys) throws InvalidReceiptException {
+    Checked checkCertificate(WireInput in, ReceiptHeader header, RosterKeys.FirstKeys keys)
+            throws InvalidReceiptException {
         require(in.u8() == ATTEST, "the votes are not attestations");
         int leafStart = in.position();
         int partition = in.u32();
@@ -47,12 +49,15 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
                 Arrays.equals(in.hash(), header.hash()) && partition == header.partition() && height == header.height(),
                 "the certificate is for another batch");
         byte[] leaf = in.since(leafStart);
-        require(roster.allowsEpochOf(header) && !keys.isEmpty(), "the batch is of another epoch or group");
+        require(roster.allowsEpochOf(header) && !keys.keys().isEmpty(), "the batch is of another epoch or group");
 
-        int voters = roster.votersIn(view);
+        int generation = (int) (view >>> 32 & 0xff);
         require(
-                voters <= roster.members() && voters >= keys.size() && voters >= roster.membersIn(header.epoch()),
-                "the view is of another number of members");
+                generation < roster.generations().size()
+                        && generation >= keys.generation()
+                        && generation >= roster.generationIn(header.epoch()),
+                "the view is of other members");
+        List<Integer> voters = roster.generations().get(generation);
         TreePath inBundle = TreePath.read(in);
         require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
         byte[] bundleRoot = inBundle.rootAbove(
@@ -70,18 +75,19 @@ record CertificateChecker(RosterKeys roster, SignatureChecker signatureChecker) 
                     .u8(leftOut.length)
                     .raw(leftOut);
             int signer = in.u8();
-            require(signer < voters, "a signer is not in the roster");
+            require(voters.contains(signer), "a signer is not in the roster");
             presentKeys +=
                     checkEndorsement(in, header, signer, keys, vote.bytes()).isRetired() ? 0 : 1;
             require(signers.add(signer), "a member is counted twice");
         }
-        require(signers.size() >= RosterKeys.quorum(voters), "too few members attested");
-        return new Checked(view, presentKeys > RosterKeys.maxFaulty(roster.members()));
+        require(signers.size() >= RosterKeys.quorum(voters.size()), "too few members attested");
+        return new Checked(
+                view, presentKeys > RosterKeys.maxFaulty(roster.members().size()));
     }
 
     /** Returns the key that signed. */
     private RosterKeys.NodeKey checkEndorsement(
-            WireInput in, ReceiptHeader header, int signer, List<byte[]> firstKeys, byte[] vote)
+            WireInput in, ReceiptHeader header, int signer, RosterKeys.FirstKeys firstKeys, byte[] vote)
             throws InvalidReceiptException {
         TreePath inEnvelope = TreePath.read(in);
         require(inEnvelope.size() <= MAX_STATEMENTS, "an envelope is too large");

@@ -24,12 +24,19 @@ record ProvenChange(
         Map<Integer, byte[]> nodeKeys,
         long height,
         boolean followsARecovery) {
+    /** The holder of a seat whose member has left. */
+    private static final RosterKeys.Holder NOBODY = new RosterKeys.Holder("", new byte[0]);
+
     private static final int CHANGE_SEAT = 32;
     private static final int MOTION_VOTE = 4;
     private static final long FIRST_VIEW_AFTER_A_RECOVERY = 1L << 40;
 
     /** An app's two keys, the rest of its publisher ID, the partition, two sessions and a sequence number. */
     private static final int SLICE_BYTES_AFTER_APP_NAME = 108;
+
+    boolean vacates() {
+        return holder.name().isEmpty();
+    }
 
     static ProvenChange read(WireInput in, RosterKeys roster, SignatureChecker signatures)
             throws InvalidReceiptException {
@@ -41,7 +48,8 @@ record ProvenChange(
                 "a change is not from the governance log of the epoch before");
         var enactment = new WireInput(readOnlyRecord(in, header));
         CertificateChecker.Checked certificate = new CertificateChecker(roster, signatures)
-                .checkCertificate(in, header, roster.groups().getFirst());
+                .checkCertificate(
+                        in, header, new RosterKeys.FirstKeys(0, roster.groups().getFirst()));
         require(certificate.standsAlone(), "a change is certified by retired keys");
 
         require(enactment.u8() == CHANGE_SEAT, "a change's record is not an enactment");
@@ -53,14 +61,16 @@ record ProvenChange(
                 enactment.u32() == 1 && enactment.u8() == CHANGE_SEAT && enactment.u32() == epoch,
                 "a motion is not for this change alone");
         int member = enactment.u8();
-        require(
-                member < roster.members() || (member == roster.members() && header.level() >= 4),
-                "a change is for no seat");
-        var holder = new RosterKeys.Holder(
-                new String(enactment.raw(enactment.u16()), StandardCharsets.UTF_8), enactment.hash());
-        boolean keepsCredentials = enactment.bool();
+        String name = new String(enactment.raw(enactment.u16()), StandardCharsets.UTF_8);
+        boolean vacates = name.isEmpty();
+        boolean addsASeat = !vacates && member == roster.seats();
+        require(addsASeat || roster.members().contains(member), "a change is for no seat");
+        require(!(vacates || addsASeat) || header.level() >= 4, "the number of members changes before level 4");
+        require(!vacates || roster.members().size() > 4, "a change leaves fewer than four members");
+        RosterKeys.Holder holder = vacates ? NOBODY : new RosterKeys.Holder(name, enactment.hash());
+        boolean keepsCredentials = !vacates && enactment.bool();
         var nodeKeys = new HashMap<Integer, byte[]>();
-        for (int nodes = enactment.u32(); nodes > 0; nodes--) {
+        for (int nodes = vacates ? 0 : enactment.u32(); nodes > 0; nodes--) {
             nodeKeys.put(enactment.u16(), enactment.signingKeyOfNode());
         }
         checkApprovals(enactment, WireOutput.hash(10, enactment.since(motionStart)), roster, signatures);
@@ -96,7 +106,9 @@ record ProvenChange(
         for (int approvals = in.u32(); approvals > 0; approvals--) {
             require(in.u8() == MOTION_VOTE && Arrays.equals(in.hash(), motion), "an approval is for something else");
             int member = in.u8();
-            require(member < roster.members() && in.bool() && approvers.add(member), "an approval does not count");
+            require(
+                    roster.members().contains(member) && in.bool() && approvers.add(member),
+                    "an approval does not count");
             byte[] vote = WireOutput.signedFor("vote", roster.exchange())
                     .raw(motion)
                     .u8(member)
@@ -106,7 +118,7 @@ record ProvenChange(
                     signatures.verify(roster.holder(member, roster.epoch()).authority(), vote, in.signature()),
                     "an approval's signature is wrong");
         }
-        require(approvers.size() >= RosterKeys.quorum(roster.members()), "too few members approved a change");
+        require(approvers.size() >= RosterKeys.quorum(roster.members().size()), "too few members approved a change");
         require(in.remaining() == 0, "bytes are left over in an enactment");
     }
 }

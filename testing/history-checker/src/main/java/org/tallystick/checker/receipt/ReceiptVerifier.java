@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -67,7 +66,7 @@ public final class ReceiptVerifier {
             roster = roster.after(ProvenChange.read(in, roster, signatureChecker));
         }
         var certificates = new CertificateChecker(roster, signatureChecker);
-        Map<Integer, List<byte[]>> added = in.bool() ? readCharter(in, roster) : Map.of();
+        Map<Integer, RosterKeys.FirstKeys> added = in.bool() ? readCharter(in, roster) : Map.of();
         PlacedRun run = readPlacementProof(in, certificates);
         byte[] record = in.raw(in.u32());
         TreePath inSlice = TreePath.read(in);
@@ -99,7 +98,7 @@ public final class ReceiptVerifier {
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
         ReceiptHeader header = certificates.readCertifiedHeader(in, added);
-        require(member < roster.membersIn(header.epoch()), "the publisher's member is not in the roster");
+        require(roster.membersIn(header.epoch()).contains(member), "the publisher's member is not in the roster");
         require(
                 isIssued(roster, member, header.epoch(), credential, issued),
                 "the publisher's credential is not from its member");
@@ -171,12 +170,19 @@ public final class ReceiptVerifier {
     }
 
     /** Returns the added group's signing keys, under its number. */
-    private Map<Integer, List<byte[]>> readCharter(WireInput in, RosterKeys roster) throws InvalidReceiptException {
+    private Map<Integer, RosterKeys.FirstKeys> readCharter(WireInput in, RosterKeys roster)
+            throws InvalidReceiptException {
         int start = in.position();
-        int group = in.u16();
+        int first = in.u16();
+        int generation = first == 0 ? in.u8() : 0;
+        int group = first == 0 ? in.u16() : first;
+        require(first != 0 || generation != 0, "the charter is for group 0");
         require(group >= roster.groups().size(), "the charter is for a founding group");
         int members = in.u32();
-        require(members <= roster.members(), "the charter has more nodes than there are members");
+        require(
+                generation < roster.generations().size()
+                        && members == roster.generations().get(generation).size(),
+                "the charter lacks a node for each member");
         var keys = new ArrayList<byte[]>();
         while (keys.size() < members) {
             keys.add(in.signingKeyOfNode());
@@ -189,11 +195,14 @@ public final class ReceiptVerifier {
         while (signatures.size() < members) {
             signatures.add(in.signature());
         }
-        IntPredicate isSignedIn = epoch -> roster.membersIn(epoch) == members
+        IntPredicate isSignedIn = epoch -> roster.generationIn(epoch) == generation
                 && IntStream.range(0, members)
-                        .allMatch(member -> signatureChecker.verify(
-                                roster.holder(member, epoch).authority(), signed, signatures.get(member)));
+                        .allMatch(place -> signatureChecker.verify(
+                                roster.holder(roster.membersIn(epoch).get(place), epoch)
+                                        .authority(),
+                                signed,
+                                signatures.get(place)));
         require(IntStream.rangeClosed(0, roster.epoch()).anyMatch(isSignedIn), "a signature of the charter is wrong");
-        return Map.of(group, keys);
+        return Map.of(group, new RosterKeys.FirstKeys(generation, keys));
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
  */
 record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> groups, List<ProvenChange> changes) {
     record Holder(String name, byte[] authority) {}
+
+    /** A group's first signing keys, in the order of the members of that generation. */
+    record FirstKeys(int generation, List<byte[]> keys) {}
 
     record NodeKey(byte[] key, int fromEpoch, int throughEpoch) {
         boolean isRetired() {
@@ -68,21 +72,43 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
         return changes.size();
     }
 
-    int members() {
-        return membersIn(epoch());
+    List<Integer> members() {
+        return generations().getLast();
     }
 
-    /** A change that names the seat after the last adds it. */
-    int membersIn(int epoch) {
-        return changes.stream()
-                .limit(epoch)
-                .mapToInt(change -> change.member() + 1)
-                .reduce(founders.size(), Math::max);
+    /** The seats that have a member in that epoch, rising. */
+    List<Integer> membersIn(int epoch) {
+        return generationsThrough(epoch).getLast();
     }
 
-    /** Bits 32 to 39 of a view count the seats that were added before it. */
-    int votersIn(long view) {
-        return founders.size() + (int) (view >>> 32 & 0xff);
+    int generationIn(int epoch) {
+        return generationsThrough(epoch).size() - 1;
+    }
+
+    /** Vacant ones included. */
+    int seats() {
+        return changes.stream().mapToInt(change -> change.member() + 1).reduce(founders.size(), Math::max);
+    }
+
+    /** The members of each. A change begins one if it vacates a seat, or names one that had no member. */
+    List<List<Integer>> generations() {
+        return generationsThrough(epoch());
+    }
+
+    private List<List<Integer>> generationsThrough(int epoch) {
+        var all = new ArrayList<List<Integer>>();
+        all.add(IntStream.range(0, founders.size()).boxed().toList());
+        for (ProvenChange change : changes.subList(0, Math.min(epoch, epoch()))) {
+            var next = new ArrayList<>(all.getLast());
+            if (change.vacates()) {
+                next.remove((Integer) change.member());
+                all.add(next);
+            } else if (!next.contains(change.member())) {
+                next.add(change.member());
+                all.add(next);
+            }
+        }
+        return all;
     }
 
     static int maxFaulty(int members) {
@@ -136,14 +162,18 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
     }
 
     /** Every signing key that a node has had, oldest first. */
-    List<NodeKey> nodeKeys(int group, int member, List<byte[]> firstKeys) {
+    List<NodeKey> nodeKeys(int group, int member, FirstKeys first) {
         var keys = new ArrayList<NodeKey>();
-        if (member < firstKeys.size()) {
-            keys.add(new NodeKey(firstKeys.get(member), 0, Integer.MAX_VALUE));
+        int place = generations().get(first.generation()).indexOf(member);
+        if (place >= 0) {
+            keys.add(new NodeKey(first.keys().get(place), 0, Integer.MAX_VALUE));
         }
         for (ProvenChange change : changesOf(member, epoch())) {
             byte[] next = change.nodeKeys().get(group);
-            if (next != null && keys.isEmpty()) {
+            if (change.vacates() && !keys.isEmpty()) {
+                NodeKey retired = keys.removeLast();
+                keys.add(new NodeKey(retired.key(), retired.fromEpoch(), change.epoch() - 1));
+            } else if (next != null && keys.isEmpty()) {
                 keys.add(new NodeKey(next, change.epoch(), Integer.MAX_VALUE));
             } else if (next != null && !Arrays.equals(next, keys.getLast().key())) {
                 NodeKey retired = keys.removeLast();
