@@ -150,7 +150,9 @@ class Seats(Feature):
         cuts = ("joining", *CUTS)
         self.steps = {cut: functools.partial(self.step, cut) for cut in cuts}
         self.lying_steps = cuts
-        self.may_turn = range(4)  # The liars are founders, so that at ten members they are a whole quorum of the first roster.
+        self.may_turn = range(
+            4
+        )  # The liars are founders, so that at ten members they are a whole quorum of the first roster.
         self.founding = rig.dir / "founding.json"
 
     def begin(self) -> None:
