@@ -23,7 +23,7 @@ import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 
-/** What the commands make of the nodes' answers around a new seat. The first seats state a counter, and the last are silent. */
+/** What the commands make of the nodes' answers around a new or vacated seat. The first seats state a counter, and the last are silent. */
 class ResizeChecksTest {
     private static final long GIB = 1L << 30;
     private static final String USED = "shares.disk.used-bytes.0";
@@ -88,6 +88,53 @@ class ResizeChecksTest {
         assertThat(borne(9, 1, 0)).startsWith(" It bears 1 further fault");
     }
 
+    @Test
+    void thoseWhoStayMustBeTheSmallerQuorum() {
+        leaving(4, 5, 1, Map.of()).beforeEnacting(false);
+        leaving(0, 8, 2, Map.of()).beforeEnacting(false);
+
+        assertThatThrownBy(leaving(0, 6, 2, Map.of())::beforeApproving)
+                .hasMessageContaining("5 members need 4 votes, and only 3 of its nodes besides that of member-0");
+    }
+
+    @Test
+    void aLeaveMayNotPutProvenLiarsOrARecoveryBeyondTheSmallerF() {
+        Map<String, Long> twoLiars = Map.of("evidence.cases.1", 1L, "evidence.cases.2", 3L);
+        leaving(1, 7, 0, twoLiars).beforeApproving();
+        leaving(0, 8, 0, twoLiars).beforeApproving();
+        leaving(0, 5, 0, Map.of("recovery.missing-signatures", 1L)).beforeApproving();
+
+        assertThatThrownBy(leaving(0, 7, 0, twoLiars)::beforeApproving)
+                .hasMessageContaining("evidence against member-1, member-2, and of 6 members only 1 may lie");
+        assertThatThrownBy(leaving(0, 5, 0, Map.of("recovery.missing-signatures", 2L))::beforeApproving)
+                .hasMessageContainingAll("only 2 authority keys", "Signing again");
+    }
+
+    @Test
+    void theLeaverCountsAsAFaultUntilEveryNodeIsDone() {
+        assertThat(borneAfterALeave(7, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(7, 6)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(5, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(5, 1))
+                .isEqualTo(" It bears no further fault until `tally roster status` succeeds.");
+        assertThat(borneAfterALeave(8, 7)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
+    }
+
+    /** The last of so many members has left. */
+    private String borneAfterALeave(int members, int unfinished) {
+        RosterProgress before = progress(members, 0, unfinished, Map.of(AWAITING, 1L), members - 3);
+        Roster roster =
+                before.roster().with(new Amendment(SeatChange.leaving(members - 3, members - 1), members, null));
+        return new ExchangeStatus(roster, before.nodes().subList(0, members - 1)).faultsBorneBy(0);
+    }
+
+    private ResizeChecks leaving(int seat, int members, int silent, Map<String, Long> statedByAll) {
+        return new ResizeChecks(
+                progress(members, silent, members, statedByAll),
+                SeatChange.leaving(members - 3, seat),
+                Collections.nCopies(members, Long.MAX_VALUE));
+    }
+
     private String borne(int members, int silent, int unfinished) {
         RosterProgress progress = progress(members, silent, unfinished, Map.of(AWAITING, 1L));
         return new ExchangeStatus(progress.roster(), progress.nodes()).faultsBorneBy(0);
@@ -99,6 +146,10 @@ class ResizeChecksTest {
     }
 
     private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated) {
+        return progress(members, silent, stating, stated, members - 4);
+    }
+
+    private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated, long knownEpoch) {
         List<SeatChange> seats = IntStream.range(0, 4)
                 .mapToObj(this::member)
                 .map(member -> seat(1, 0, member))
@@ -114,7 +165,7 @@ class ResizeChecksTest {
         }
         List<MemberStatus> nodes = IntStream.range(0, members)
                 .mapToObj(member -> {
-                    var counters = new HashMap<>(Map.of("roster.epoch", members - 4L, AWAITING, 0L));
+                    var counters = new HashMap<>(Map.of("roster.epoch", knownEpoch, AWAITING, 0L));
                     counters.putAll(member < stating ? stated : Map.of());
                     var status = new NodeStatus(
                             Standing.CURRENT,

@@ -273,11 +273,20 @@ public final class ScriptedExchange {
                 roster.memberName(member), SigningKey.generate(random).verifyingKey());
         var next = new NodeEntry(keys.publicKeys(), old.peerAddress(), old.clientAddress());
         var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
+        prove(change);
+        return keys;
+    }
+
+    /** Its node goes on answering. */
+    public void vacateSeatOf(int member) {
+        prove(SeatChange.leaving(latestRoster.epoch() + 1, member));
+    }
+
+    private void prove(SeatChange change) {
         // Receipts carry the proof, and nothing here checks it.
         CertifiedRange any = log.of(Catalog.GOVERNANCE_PARTITION).get(0);
         var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
-        latestRoster = roster.with(new Amendment(change, 1_000 + member, proof));
-        return keys;
+        latestRoster = latestRoster.with(new Amendment(change, 1_000 + change.member(), proof));
     }
 
     public ScriptedNode home() {

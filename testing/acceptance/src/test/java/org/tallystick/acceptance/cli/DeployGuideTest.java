@@ -44,6 +44,7 @@ class DeployGuideTest {
 
     private final Map<String, Map<String, String>> variables = new HashMap<>();
     private final List<TallyProcess> nodes = new ArrayList<>();
+    private List<String> enough = MEMBERS.subList(1, 3);
     private Path root = Path.of("");
     private String lastOutput = "";
 
@@ -162,7 +163,7 @@ class DeployGuideTest {
             lastOutput = running.get(i).finish().succeeded().out();
             if (lastOutput.startsWith("Proposal ")) {
                 String number = lastOutput.split(" ", 3)[1];
-                MEMBERS.forEach(member -> variablesOf(member).put("NUMBER", number));
+                variables.values().forEach(own -> own.put("NUMBER", number));
             } else if (lastOutput.contains(FINGERPRINT)) {
                 // Each member signs the fingerprint that another has told it.
                 variablesOf(MEMBERS.get((i + 1) % MEMBERS.size()))
@@ -185,10 +186,10 @@ class DeployGuideTest {
         }
     }
 
-    private static List<String> membersAt(DeployGuide.Place place, String self) {
+    private List<String> membersAt(DeployGuide.Place place, String self) {
         return switch (place.whose()) {
             case "each" -> MEMBERS;
-            case "enough" -> MEMBERS.subList(1, 3);
+            case "enough" -> enough;
             case "the new" -> List.of(NEWCOMER);
             case "your" -> List.of(self);
             default -> List.of(VOLUNTEER);
@@ -366,7 +367,7 @@ class DeployGuideTest {
 
     @Test
     @Order(Integer.MAX_VALUE)
-    void aFifthMemberJoinsByItsGuide() throws IOException {
+    void aFifthMemberJoinsAndAFounderLeavesByTheirGuides() throws IOException {
         variablesOf(NEWCOMER).put("FINGERPRINT", variablesOf(VOLUNTEER).get("FINGERPRINT"));
         for (DeployGuide.Block block : DeployGuide.blocks("members.md")) {
             follow(block);
@@ -380,6 +381,22 @@ class DeployGuideTest {
                 tally status""";
         assertThat(run(VOLUNTEER, "app", again).succeeded().err())
                 .contains("5 of 5 members can vote, and publishing needs 4. It bears 1 further fault.");
+
+        // The founder does not agree, so it takes all the others.
+        variablesOf(VOLUNTEER).put("LEAVER", "bank");
+        enough = List.of("port", "line", NEWCOMER);
+        try (TallyProcess leaver = nodes.remove(MEMBERS.indexOf("bank"))) {
+            for (DeployGuide.Block block : DeployGuide.blocks("leaving.md")) {
+                follow(block);
+            }
+            leaver.finish().failedSaying("bank has left the exchange");
+        }
+        assertThat(run(VOLUNTEER, "app", again.replace("later", "last"))
+                        .succeeded()
+                        .err())
+                .contains("4 of 4 members can vote, and publishing needs 3. It bears 1 further fault.");
+        run(VOLUNTEER, "office", "tally propose leave port --authority authority.key --roster roster.json")
+                .failedSaying("at least 4 members", "tally propose seat");
     }
 
     @Test

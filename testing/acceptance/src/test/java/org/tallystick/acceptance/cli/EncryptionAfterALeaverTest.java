@@ -20,6 +20,15 @@ class EncryptionAfterALeaverTest {
             exchange.tally("topic create shared --encrypted --readers " + owner + "," + leaver)
                     .succeeded();
             exchange.tally("topic create private --encrypted").succeeded();
+            exchange.as(3, "credential issue desk --out leaver.profile").succeeded();
+            String legacy = leaver + ".legacy";
+            exchange.tally("topic create " + legacy + " --encrypted --profile leaver.profile --readers " + owner + ","
+                            + leaver)
+                    .succeeded();
+            exchange.start("publish " + legacy + " --profile leaver.profile")
+                    .type("will\n")
+                    .finish()
+                    .succeeded();
             exchange.makeNodeKeys("rail-0");
             exchange.tally("keys authority --out rail.key").succeeded();
             exchange.tally("roster member railway rail-0.pub --authority rail.key --out rail.member")
@@ -47,6 +56,26 @@ class EncryptionAfterALeaverTest {
 
             exchange.as(0, "topic readers shared " + owner).succeeded();
             exchange.start("publish shared").type("secret\n").finish().succeeded();
+
+            // Its own topic passes to a member that was no reader, and is none afterwards.
+            String heir = exchange.files.roster().memberName(1);
+            exchange.as(1, "propose owner shared " + heir).failedSaying("only a former member's topic");
+            String number = exchange.as(1, "propose owner " + legacy + " " + heir)
+                    .succeeded()
+                    .out()
+                    .split(" ", 3)[1];
+            exchange.as(0, "proposal approve " + number).succeeded();
+            exchange.as(2, "proposal approve " + number).succeeded();
+            assertThat(exchange.tally("topic describe " + legacy).succeeded().out())
+                    .contains("belongs to " + heir);
+            exchange.as(1, "topic readers " + legacy + " " + heir).failedSaying("only " + leaver);
+            exchange.as(1, "credential issue desk --out heir.profile").succeeded();
+            exchange.tally("subscribe " + legacy + " --from-beginning --max 1 --profile heir.profile")
+                    .failedSaying("may not read");
+            assertThat(exchange.tally("subscribe " + legacy + " --from-beginning --max 1")
+                            .succeeded()
+                            .out())
+                    .contains("will");
         }
     }
 }
