@@ -2,6 +2,7 @@ package org.tallystick.faults.lies;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.TagKey;
@@ -15,6 +16,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
@@ -34,9 +36,11 @@ public final class RogueApp {
         this.keys = keys;
         this.dice = dice;
         this.known = known;
-        tagKeys = roster.group(group).nodes().stream()
-                .map(node -> keys.agreement()
-                        .agree(node.keys().agreement(), roster.exchange(), credential.app())
+        Group nodes = roster.group(group);
+        tagKeys = IntStream.range(0, nodes.size())
+                .mapToObj(seat -> (nodes.hasSeat(seat) ? nodes.node(seat).keys() : keys.publicKeys()).agreement())
+                .map(other -> keys.agreement()
+                        .agree(other, roster.exchange(), credential.app())
                         .orElseThrow())
                 .toList();
     }

@@ -103,11 +103,12 @@ record RogueApps(SwitchedHost host, SpamLies spam, FaultyPeerLinks links) implem
         if (target == null || target.leader() == host.seat().member()) {
             return;
         }
-        int home = ThreadLocalRandom.current().nextInt(homes.size());
+        int place = ThreadLocalRandom.current().nextInt(homes.size());
+        int home = host.seat().generation().seatAt(place);
         Submission slice = app.unsigned(target.partition(), member -> member == home || member == target.leader());
         if (home == host.seat().member()) {
             links.carry(target.leader(), new Relay(List.of(slice)));
-        } else if (!homes.get(home).send(new ToNode.Publish(List.of(slice)))) {
+        } else if (!homes.get(place).send(new ToNode.Publish(List.of(slice)))) {
             return;
         }
         host.switches.fire(Fault.PARTIAL_TAGS, 1);
