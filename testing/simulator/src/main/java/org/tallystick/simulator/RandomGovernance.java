@@ -51,9 +51,9 @@ final class RandomGovernance {
         world = exchange.context().world();
         dice = world.dice();
         founders = exchange.context().founders();
-        resident = exchange.publisherAt(dice.nextInt(founders.size()), true);
+        resident = exchange.publisherAt(exchange.context().anyHome(), true);
         for (int i = 0; i < 3; i++) {
-            guests.add(exchange.guestAt(dice.nextInt(founders.size())));
+            guests.add(exchange.guestAt(exchange.context().anyHome()));
         }
     }
 
@@ -63,7 +63,7 @@ final class RandomGovernance {
                         + resident.id().name());
         var command =
                 new CreateTopic("customs.closed", founders.size()).with(new Access(residentAlone, AppSet.EVERYONE));
-        GuestApp outsider = exchange.guestAt(dice.nextInt(founders.size()));
+        GuestApp outsider = exchange.guestAt(exchange.context().anyHome());
         exchange.createTopic(command, 0, created -> {
             closed = created;
             IntStream.range(0, created.partitionCount()).forEach(index -> outsider.publish(created, index));
@@ -74,7 +74,7 @@ final class RandomGovernance {
                 0,
                 created -> {
                     topic = created;
-                    exchange.subscriberAt(dice.nextInt(founders.size()), created);
+                    exchange.subscriberAt(exchange.context().anyHome(), created);
                 });
     }
 
@@ -111,7 +111,7 @@ final class RandomGovernance {
         if (topic == null) {
             return;
         }
-        int proposer = dice.nextBoolean() ? 0 : dice.nextInt(founders.size());
+        int proposer = dice.nextBoolean() ? 0 : exchange.context().anyHome();
         Change change = new SetAccess(TOPIC, Right.PUBLISH, drawPublishers());
         if (dice.chance(0.3)) {
             AppId guest = dice.oneOf(guests).id();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.tallystick.faults.lies.Dice;
+import org.tallystick.simulator.invariant.HonestMembers;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
@@ -44,7 +45,7 @@ final class RandomRecoveries {
     }
 
     private List<SimulatedMachine> members() {
-        return List.copyOf(group.machines().subList(0, group.context().size()));
+        return group.context().members().stream().map(group::member).toList();
     }
 
     private void backUpSome() {
@@ -74,9 +75,12 @@ final class RandomRecoveries {
     boolean strike() {
         storm.setLosingDisks(false);
         List<SimulatedMachine> unimpaired = dice.shuffled(group.honest()).stream()
-                .filter(machine -> !machine.storage().isImpaired())
+                .filter(machine -> !machine.storage().isImpaired() && isStaying(machine))
                 .toList();
-        int spare = group.honest().size() - group.context().quorum();
+        int spare = Math.max(
+                0,
+                (int) group.honest().stream().filter(this::isStaying).count()
+                        - group.context().quorum());
         int room = mayLose ? unimpaired.size() : unimpaired.size() - keepers();
         room = Math.max(0, room);
         int missingCount = dice.chance(0.3) ? dice.nextInt(Math.min(spare, room) + 1) : 0;
@@ -101,13 +105,19 @@ final class RandomRecoveries {
     }
 
     /**
-     * So many honest members are neither lost nor missing that any quorum holds one of them, also one from before the last new seat. Among
+     * So many honest members are neither lost nor missing that any quorum holds one of them, also one from before the last member came or left. Among
      * 3f + 1 founders that is f + 1.
      */
     private int keepers() {
-        int size = group.context().size();
-        int sizeBefore = Math.max(size - 1, group.context().founders().size());
-        return size - SimulatedMembers.quorumOf(sizeBefore) + 1;
+        HonestMembers members = group.context().checker().honestMembers();
+        List<Integer> before = members.seatsOf(Math.max(0, members.generation() - 1));
+        int stayed =
+                SimulatedMembers.quorumOf(before.size()) - (members.present().containsAll(before) ? 0 : 1);
+        return members.present().size() - Math.min(stayed, group.context().quorum()) + 1;
+    }
+
+    private boolean isStaying(SimulatedMachine machine) {
+        return group.context().checker().honestMembers().isStaying(machine.member());
     }
 
     /** Up to f of the survivors miss the last batches before the disks are lost, so that few hold those. */
@@ -153,7 +163,7 @@ final class RandomRecoveries {
         while (true) {
             pause();
             var attempt = new RecoveryAttempt(group, ++number);
-            int seats = members().size();
+            int seats = group.context().size();
             var present = new ArrayList<>(dice.shuffled(members()));
             present.removeAll(missing);
             boolean endsEarly = dice.chance(0.1);
@@ -166,7 +176,7 @@ final class RandomRecoveries {
                 continue;
             }
             // A seat that was proposed before the loss may have been added since.
-            for (; seats < members().size(); seats++) {
+            for (; seats < group.context().size(); seats++) {
                 present.add(group.member(seats));
                 report(attempt, group.member(seats));
             }

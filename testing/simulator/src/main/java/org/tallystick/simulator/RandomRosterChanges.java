@@ -15,11 +15,13 @@ import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.invariant.HonestMembers;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.lie.KeyThieves;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -58,11 +60,26 @@ public final class RandomRosterChanges {
         }
         if (keyring.leakedEpochs() < keyring.latest().epoch() && underWay == 0 && groups().allMatch(this::bearsALeak)) {
             keyring.leakRetiredKeys();
+            IntStream.range(0, exchange.context().size())
+                    .filter(keyring.latest()::hasLeft)
+                    .forEach(this::handKeysToTheLiars);
             if (!isDoneEverywhere()) {
                 world.record(Milestone.KEYS_LEAKED_BEFORE_ALL_KNEW, "members");
             }
             world.record(Milestone.RETIRED_KEYS_LEAKED, "members");
         }
+    }
+
+    /** An honest leaver's machines are gone by then. A lying one's may go on for ever. */
+    private void handKeysToTheLiars(int leaver) {
+        if (honestMembers().isHonest(leaver)) {
+            exchange.groups().forEach(group -> group.member(leaver).scrap());
+            honestMembers().addLiar(leaver);
+        }
+    }
+
+    private HonestMembers honestMembers() {
+        return exchange.context().checker().honestMembers();
     }
 
     private boolean bearsALeak(SimulatedExchange group) {
@@ -82,11 +99,9 @@ public final class RandomRosterChanges {
     /** The liars say that they are done, so fewer honest nodes need be. */
     public boolean isComplete() {
         return underWay == 0
-                && groups().allMatch(group -> group.honest().stream()
-                                .filter(this::isDone)
-                                .count()
-                        >= exchange.context().quorum()
-                                - exchange.context().checker().honestMembers().liarCount());
+                && groups().allMatch(group ->
+                        group.honest().stream().filter(this::isDone).count()
+                                >= exchange.context().quorum() - honestMembers().liarCount());
     }
 
     boolean isUnderWay() {
@@ -127,17 +142,43 @@ public final class RandomRosterChanges {
         }
     }
 
-    /** False while {@code tally} would refuse it: a group is yet to be added, or the last recovery would be left without a proof. */
     boolean mayAddASeat() {
+        int maxFaulty =
+                SimulatedMembers.maxFaultyOf(exchange.context().members().size() + 1);
+        return exchange.context().size() < SimulatedMembers.MOST && mayResize(maxFaulty);
+    }
+
+    /** Those that have no lasting apps, and would leave no more than the smaller f liars behind. None while it may be a lost disk's only witness. */
+    List<Integer> possibleLeavers() {
+        List<Integer> members = exchange.context().members();
+        int maxFaulty = SimulatedMembers.maxFaultyOf(members.size() - 1);
+        if (members.size() == Group.MIN_SIZE
+                || !mayResize(maxFaulty + 1)
+                || honestMachines().anyMatch(machine -> machine.storage().mayNeedAWitness())) {
+            return List.of();
+        }
+        return members.stream()
+                .filter(member -> !keyring.homes().contains(member))
+                .filter(member -> honestMembers().liarCount() - (honestMembers().isHonest(member) ? 0 : 1) <= maxFaulty)
+                .toList();
+    }
+
+    /** It may or may not be among those who approve. */
+    public void letLeave(int member) {
+        honestMembers().giveNotice(member);
+        enact(SeatChange.leaving(keyring.latest().epoch() + 1, member), _ -> {});
+    }
+
+    /** False while {@code tally} would refuse: a group is yet to be added, or the last recovery has no more signers than these. */
+    private boolean mayResize(int tooFewSigners) {
         return isComplete()
-                && exchange.context().size() < SimulatedMembers.MOST
                 && exchange.context().checker().groupsInLog()
                         == exchange.groups().size()
                 && groups().allMatch(group ->
-                        group.honest().stream().anyMatch(SimulatedMachine::hasSignaturesForAnotherSeat))
+                        group.honest().stream().anyMatch(machine -> machine.hasRecoverySignersBeyond(tooFewSigners)))
                 && honestMachines()
                         .filter(SimulatedMachine::isRunning)
-                        .allMatch(SimulatedMachine::hasSignaturesForAnotherSeat);
+                        .allMatch(machine -> machine.hasRecoverySignersBeyond(tooFewSigners));
     }
 
     /** The newcomer starts from an empty disk. */
@@ -151,7 +192,7 @@ public final class RandomRosterChanges {
         BooleanSupplier isCaughtUp = exchange.startCandidates(change);
         underWay++;
         exchange.enact(
-                0,
+                keyring.homes().getFirst(),
                 List.of(new ChangeSeat(change)),
                 () -> enactWhen(isCaughtUp, world.nowMicros() + patienceMicros, change));
     }
@@ -196,7 +237,9 @@ public final class RandomRosterChanges {
                 .map(member -> MotionVote.sign(
                         founders.roster().exchange(), keyring.authority(member), motion.digest(), member, true))
                 .toList();
-        int home = (change.member() + dice.nextInt(1, founders.size())) % founders.size();
+        List<Integer> homes = keyring.homes();
+        int place = homes.contains(change.member()) ? homes.indexOf(change.member()) : change.member();
+        int home = homes.get((place + dice.nextInt(1, homes.size())) % homes.size());
         var clerk = new AppProcess(exchange.context(), exchange.newApp(home, "clerk"), ClientOptions.DEFAULT);
         underWay++;
         clerk.use(client -> clerk.whenDone(

@@ -56,9 +56,9 @@ final class RandomSecrets {
         dice = world.dice();
         founders = exchange.context().founders();
         audit = exchange.context().checker().apps().secrets();
-        owner = dice.nextInt(founders.size());
+        owner = exchange.context().anyHome();
         audit.expectKeysOf(founders.roster().exchange(), founders.authority(owner));
-        lastingReader = dice.nextInt(founders.size());
+        lastingReader = exchange.context().anyHome();
         for (int home : List.of(owner, lastingReader)) {
             publishers.add(exchange.publisherAt(home, true));
         }
@@ -186,18 +186,27 @@ final class RandomSecrets {
 
     /** How many a bare quorum leaves out. That is f among 3f + 1, and may be one more among other numbers. */
     private int mostAway() {
-        return Math.min(exchange.context().size() - exchange.context().quorum(), founders.size() - 1);
+        return Math.min(exchange.context().members().size() - exchange.context().quorum(), homes().size() - 1);
     }
 
     /** In the storm they may all be down, or lie. */
     private AppSet drawReaders() {
         var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
-        readers.addAll(dice.someOf(founders.members(), dice.oneOf(List.of(0.0, 0.5))));
+        readers.addAll(dice.someOf(homes(), dice.oneOf(List.of(0.0, 0.5))));
         while (needsEnoughReaders && readers.size() <= mostAway()) {
-            readers.add(dice.nextInt(founders.size()));
+            readers.add(exchange.context().anyHome());
         }
         readersListed = readers.size();
+        founders.members().stream()
+                .filter(member -> !homes().contains(member)
+                        && exchange.context().checker().honestMembers().isStaying(member))
+                .filter(_ -> dice.nextBoolean())
+                .forEach(readers::add);
         return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
+    }
+
+    private List<Integer> homes() {
+        return exchange.context().keyring().homes();
     }
 
     private <T> void asTheOwner(Function<EncryptionEngine, CompletableFuture<T>> command, Consumer<T> then) {

@@ -59,7 +59,7 @@ final class RandomTraffic {
 
     private void addPublishers() {
         for (int i = dice.nextInt(1, 5); i > 0; i--) {
-            publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
+            publishers.add(exchange.publisherAt(anyHome(), dice.chance(0.7)));
         }
     }
 
@@ -87,15 +87,14 @@ final class RandomTraffic {
             expiring.clear();
             addExpiringIds();
         }
-        topics.forEach(topic -> exchange.subscriberAt(dice.nextInt(members), topic));
+        topics.forEach(topic -> exchange.subscriberAt(anyHome(), topic));
         addTopic();
     }
 
     void addExpiringIds() {
-        expiring.add(exchange.expiringIdsAt(dice.nextInt(members), ExpiringIdApp.Kind.PATIENT));
+        expiring.add(exchange.expiringIdsAt(anyHome(), ExpiringIdApp.Kind.PATIENT));
         for (int i = dice.nextInt(1, 4); i > 0; i--) {
-            expiring.add(
-                    exchange.expiringIdsAt(dice.nextInt(members), dice.oneOf(List.of(ExpiringIdApp.Kind.values()))));
+            expiring.add(exchange.expiringIdsAt(anyHome(), dice.oneOf(List.of(ExpiringIdApp.Kind.values()))));
         }
     }
 
@@ -113,16 +112,17 @@ final class RandomTraffic {
         var command = new CreateTopic(
                         "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread())
                 .with(Access.OPEN);
-        exchange.createTopic(command, dice.nextInt(members), topic -> {
+        exchange.createTopic(command, anyHome(), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
-                exchange.subscriberAt(dice.nextInt(members), topic);
+                exchange.subscriberAt(anyHome(), topic);
             }
         });
     }
 
     /** A topic in which every member leads a partition in every group. An app of that member publishes to all as soon as it can. */
-    void addTopicInHaste(int home, Runnable whenPublished) {
+    void addTopicInHaste(int member, Runnable whenPublished) {
+        int home = exchange.context().keyring().homes().contains(member) ? member : anyHome();
         int groups = exchange.context().checker().groupsInLog();
         var command = new CreateTopic("topic-" + topicsAskedFor++, members * groups, drawRetention(), false, groups)
                 .with(Access.OPEN);
@@ -139,14 +139,14 @@ final class RandomTraffic {
         hasBulk = true;
         var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1)
                 .with(Access.OPEN);
-        exchange.createTopic(command, dice.nextInt(members), topic -> {
+        exchange.createTopic(command, anyHome(), topic -> {
             topics.add(topic);
             bulkTopic = topic;
         });
     }
 
     private void publishInBulk(Topic topic) {
-        for (int home = 0; home < members && topics.contains(topic); home++) {
+        for (int home : topics.contains(topic) ? exchange.context().members() : List.<Integer>of()) {
             PublisherApp publisher = exchange.publisherAt(home, true);
             for (int i = dice.nextInt(3, 7); i > 0; i--) {
                 int paddingBytes = dice.nextBoolean() ? Limits.MIB : dice.nextInt(Limits.MIB / 2, Limits.MIB);
@@ -185,7 +185,7 @@ final class RandomTraffic {
                 .boxed()
                 .toList();
         var command = new GrowTopic(topic.name(), count, maySpread ? dice.someOf(all, 0.5) : List.of());
-        exchange.growTopic(command, dice.nextInt(members), grown -> {
+        exchange.growTopic(command, anyHome(), grown -> {
             world.record(Milestone.TOPIC_GROWN, grown.name());
             isGrowing = false;
             whenGrown.accept(grown);
@@ -196,7 +196,7 @@ final class RandomTraffic {
     void addGroupsFrom(int group) {
         if (group < exchange.groups().size()) {
             isAddingGroups = true;
-            exchange.addGroup(group, dice.nextInt(members), () -> {
+            exchange.addGroup(group, anyHome(), () -> {
                 isAddingGroups = false;
                 addTopic();
                 addGroupsFrom(group + 1);
@@ -217,14 +217,23 @@ final class RandomTraffic {
 
     /** New apps of that member read everything, and some publishers start again. */
     void revisitAt(int home) {
-        topics.forEach(topic -> exchange.subscriberAt(home, topic));
+        topics.stream()
+                .filter(_ -> exchange.context().members().contains(home))
+                .forEach(topic -> exchange.subscriberAt(home, topic));
         dice.someOf(publishers, 0.5).forEach(PublisherApp::restart);
     }
 
-    /** A new member's apps publish, and read all that came before it. */
+    /** The apps of a member that is new, or may leave, publish and read all that came before. */
     void welcome(int member) {
+        if (!exchange.context().members().contains(member)) {
+            return;
+        }
         publishers.add(exchange.publisherAt(member, dice.nextBoolean()));
         dice.someOf(topics, 0.5).forEach(topic -> exchange.subscriberAt(member, topic));
+    }
+
+    void dismiss(int member) {
+        publishers.removeIf(publisher -> publisher.id().member() == member);
     }
 
     List<Topic> topics() {
@@ -259,8 +268,8 @@ final class RandomTraffic {
                     World.SECOND,
                     goesOn,
                     () -> anyPartition()
-                            .ifPresent(partition -> exchange.browseAt(
-                                    dice.nextInt(members), topicOf(partition), partition.partition())));
+                            .ifPresent(partition ->
+                                    exchange.browseAt(anyHome(), topicOf(partition), partition.partition())));
         }
         if (dice.chance(0.2)) {
             world.repeat(World.SECOND / 2, goesOn, this::cheat);
@@ -334,6 +343,10 @@ final class RandomTraffic {
                 ? dice.nextInt(Limits.MIB / 2, Limits.MIB + 1)
                 : (int) dice.anyScale(1, largestPaddingBytes);
         return publisher.publish(topic, index, "m" + messages++, paddingBytes);
+    }
+
+    private int anyHome() {
+        return exchange.context().anyHome();
     }
 
     private void cheat() {

@@ -75,10 +75,15 @@ final class RecoveryAttempt {
     }
 
     private SigningKey keyOf(int member) {
-        return context.keyring().nodeKeys(roster(), groupId, member).signing();
+        return context.keyring()
+                .nodeKeys(context.keyring().lastWith(member), groupId, member)
+                .signing();
     }
 
     void report(SimulatedMachine machine) {
+        if (roster().hasLeft(machine.member())) {
+            return;
+        }
         machine.storage().keep(roster());
         machine.updateFromColdHistory(false);
         reportAsItIs(machine);
@@ -109,6 +114,9 @@ final class RecoveryAttempt {
 
     /** Every claim needs its proof, so all that a liar can do is leave some out. */
     void reportFalsely(SimulatedMachine liar) {
+        if (roster().hasLeft(liar.member())) {
+            return;
+        }
         report(liar);
         NodeReport real = Objects.requireNonNull(reports.get(liar.member()));
         List<NodeReport.Claim> claims = dice.someOf(real.claims(), dice.oneOf(List.of(0.0, 0.5, 1.0, 1.0))).stream()
@@ -134,6 +142,7 @@ final class RecoveryAttempt {
 
     /** Collects the batches, works out the plan, checks it and signs it. Returns false if a change of the roster is lost, or an earlier recovery's folder is needed. */
     boolean plan(boolean mayLose) {
+        reports.keySet().removeIf(roster()::hasLeft);
         for (SimulatedMachine machine : honestReporters()) {
             if (!Objects.equals(epochs.get(machine.member()), roster().epoch())) {
                 report(machine);
@@ -387,6 +396,9 @@ final class RecoveryAttempt {
     }
 
     void enact(SimulatedMachine machine) {
+        if (roster().hasLeft(machine.member())) {
+            return;
+        }
         world.trace(machine, () -> "enacts recovery " + number);
         if (roster().epoch() > signedInEpoch) {
             // Those who went first have changed the roster since, perhaps an authority's key.

@@ -51,7 +51,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean changesRoster;
 
     // Turn it on after a change to quorums, views or certificates. See journal/growing-the-exchange.md.
-    @Option(names = "--resizes", description = "Admit more members during the faults.")
+    @Option(names = "--resizes", description = "Admit members and let members leave during the faults.")
     private boolean resizes;
 
     // Turn it on after a change to how a node rejoins. It was added since plain seeds had missed CON-1. How much more

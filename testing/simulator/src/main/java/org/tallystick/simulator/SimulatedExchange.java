@@ -26,7 +26,6 @@ import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Charter;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.ExpiringIdApp;
@@ -66,6 +65,7 @@ public final class SimulatedExchange {
     private final List<AppProcess> topicCouriers = new ArrayList<>();
 
     private IntConsumer onNewSeat = _ -> {};
+    private IntConsumer onLeft = _ -> {};
     private @Nullable SimulatedCandidate candidate;
     private int names;
     private boolean awaitsPlacements;
@@ -91,7 +91,25 @@ public final class SimulatedExchange {
         while (groups.size() < groupCount) {
             groups.add(new SimulatedExchange(context.group(groups.size()), groups, apps));
         }
-        context.keyring().setOnNewSeat(this::seat);
+        context.keyring().setOnResize(change -> {
+            if (change.vacates()) {
+                vacate(change.member());
+            } else {
+                seat(change.member());
+            }
+        });
+    }
+
+    /** Its apps end there and then, with whatever they have under way. Its nodes may not know yet. */
+    private void vacate(int member) {
+        context.checker().honestMembers().vacate(member);
+        apps.removeIf(app -> app.process().member() == member);
+        world.record(Milestone.MEMBER_LEFT, member(member));
+        onLeft.accept(member);
+    }
+
+    void setOnLeft(IntConsumer onLeft) {
+        this.onLeft = onLeft;
     }
 
     /** The newcomer's machines are not started yet. */
@@ -155,8 +173,12 @@ public final class SimulatedExchange {
         return network().machines();
     }
 
+    /** Among the present members. */
     public List<SimulatedMachine> honest() {
-        return machines().stream().filter(SimulatedMachine::isHonest).toList();
+        return context.members().stream()
+                .map(this::member)
+                .filter(SimulatedMachine::isHonest)
+                .toList();
     }
 
     public SimulatedMachine member(int member) {
@@ -445,6 +467,6 @@ public final class SimulatedExchange {
                 .mapToLong(machine -> machine.views().getOrDefault(partition, 0L))
                 .max()
                 .orElseThrow();
-        return LeaderSchedule.leader(partition, view, context.size());
+        return context.checker().honestMembers().leaderOf(partition, view);
     }
 }

@@ -67,6 +67,9 @@ public final class Simulation {
     private final SimulatedMembers founders;
     private final RandomTraffic traffic;
     private final boolean isStormLong;
+    /** Among the changes of the number of members. */
+    private final double shareOfLeaves;
+
     private final Set<Variant> variants;
     private final List<Lie> lies = new ArrayList<>();
     private double eagerness;
@@ -90,10 +93,15 @@ public final class Simulation {
         this.world = world;
         dice = world.dice();
         isStormLong = dice.chance(LONG_STORMS);
+        shareOfLeaves = has(Variant.RESIZES) ? dice.oneOf(List.of(0.0, 0.5, 0.5, 0.9)) : 0;
         exchange = new SimulatedExchange(
                 world,
                 dice.oneOf(
-                        has(Variant.RESIZES) ? List.of(4, 4, 4, 4, 5, 6, 6, 7, 9) : List.of(4, 4, 4, 7, 7, 7, 7, 10)),
+                        shareOfLeaves > 0.5
+                                ? List.of(5, 5, 6, 7, 7, 7, 8, 10)
+                                : has(Variant.RESIZES)
+                                        ? List.of(4, 4, 4, 4, 5, 6, 6, 7, 9)
+                                        : List.of(4, 4, 4, 7, 7, 7, 7, 10)),
                 groupCount,
                 groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
@@ -103,6 +111,9 @@ public final class Simulation {
         if (recovers()) {
             exchange.awaitPlacements();
         }
+        if (shareOfLeaves > 0) {
+            chooseHomes();
+        }
         traffic = new RandomTraffic(exchange);
         governance = hasPolitics ? new RandomGovernance(exchange) : null;
         secrets = has(Variant.SECRETS) ? new RandomSecrets(exchange) : null;
@@ -110,6 +121,14 @@ public final class Simulation {
                 ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null)
                 : null;
         exchange.setOnNewSeat(this::welcome);
+        exchange.setOnLeft(this::seeOff);
+    }
+
+    /** The first founder owns the topics of politics, and an encrypted topic needs more readers than can be away. */
+    private void chooseHomes() {
+        var homes = new LinkedHashSet<>(has(Variant.POLITICS) ? List.of(0) : List.<Integer>of());
+        homes.addAll(dice.shuffled(founders.members()));
+        exchange.context().keyring().setHomes(List.copyOf(homes).subList(0, has(Variant.SECRETS) ? 4 : 2));
     }
 
     private boolean has(Variant variant) {
@@ -189,7 +208,7 @@ public final class Simulation {
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
             if (rosterChanges != null && has(Variant.RESIZES) && dice.chance(0.3)) {
-                growFirst(rosterChanges);
+                resizeFirst(rosterChanges);
             }
             if (rosterChanges != null && has(Variant.ROSTERS) && dice.nextBoolean()) {
                 retireManyKeys(rosterChanges);
@@ -212,7 +231,7 @@ public final class Simulation {
         }
         awaitingVoters.forEach(StandingAudit::begin);
         withSecrets(RandomSecrets::listEnoughReaders);
-        // A seat that is yet to be added may raise the quorum.
+        // A seat that is yet to be added may raise the quorum, and a leaver may be among those that are left.
         if (dice.nextBoolean() && !(has(Variant.RESIZES) && rosterChanges != null && rosterChanges.isUnderWay())) {
             groups.forEach(this::leaveABareQuorum);
         }
@@ -269,7 +288,7 @@ public final class Simulation {
     /** It reads from the beginning, and so has a backlog. */
     private void addLateSubscriber() {
         if (!traffic.topics().isEmpty()) {
-            exchange.subscriberAt(dice.nextInt(founders.size()), dice.oneOf(traffic.topics()));
+            exchange.subscriberAt(exchange.context().anyHome(), dice.oneOf(traffic.topics()));
         }
     }
 
@@ -336,12 +355,45 @@ public final class Simulation {
     }
 
     /** So far that the liars may come to have a whole quorum of the founders. */
-    private void growFirst(RandomRosterChanges members) {
-        for (int left = dice.nextInt(1, 7); left > 0 && members.mayAddASeat(); left--) {
-            traffic.burst();
-            addASeat(members);
+    private void resizeFirst(RandomRosterChanges members) {
+        for (int left = dice.nextInt(1, shareOfLeaves > 0 ? 9 : 7); left > 0 && resize(members); left--) {
             exchange.runUntil(members::isDoneEverywhere);
             recruitALaterLiar(members);
+        }
+    }
+
+    /** Returns false if nobody may come or leave now. */
+    private boolean resize(RandomRosterChanges members) {
+        List<Integer> leavers =
+                shareOfLeaves > 0 && (secrets == null || secrets.isSettled()) ? members.possibleLeavers() : List.of();
+        if (!leavers.isEmpty() && (dice.chance(shareOfLeaves) || !members.mayAddASeat())) {
+            letLeave(members, dice.nextBoolean() ? leavers.getFirst() : dice.oneOf(leavers));
+        } else if (members.mayAddASeat()) {
+            traffic.burst();
+            addASeat(members);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Its apps are busy to the last. A liar may never take notice, and an honest member may be gone already, if it can be spared. */
+    private void letLeave(RandomRosterChanges members, int leaver) {
+        traffic.welcome(leaver);
+        traffic.burst();
+        boolean isSpare = exchange.honest().size() > exchange.context().quorum();
+        if (!exchange.member(leaver).isHonest() && dice.nextBoolean()) {
+            groups.forEach(group -> group.member(leaver).hideResizesWhile(() -> true));
+        } else if (isSpare && dice.chance(0.3)) {
+            groups.forEach(group -> group.member(leaver).cutPower());
+        }
+        members.letLeave(leaver);
+    }
+
+    private void seeOff(int leaver) {
+        traffic.dismiss(leaver);
+        if (!exchange.member(leaver).isHonest()) {
+            world.record(Milestone.LIAR_LEFT, exchange.member(leaver));
         }
     }
 
@@ -377,12 +429,12 @@ public final class Simulation {
 
     /** The larger f holds for the old seats only once every node has the change's checkpoints. */
     private void recruitALaterLiar(RandomRosterChanges members) {
-        if (exchange.context().size() > founders.size()
+        if (generation() > 0
                 && hasRoomForALiar()
                 && members.isDoneEverywhere()
                 && honestMachines().noneMatch(machine -> machine.storage().isImpaired())) {
             List<Integer> honest =
-                    List.copyOf(exchange.context().checker().honestMembers().honest());
+                    exchange.honest().stream().map(SimulatedMachine::member).toList();
             int member = dice.nextBoolean() ? honest.getFirst() : dice.oneOf(honest);
             world.record(Milestone.LATER_LIAR, exchange.member(member));
             recruit(member);
@@ -402,11 +454,11 @@ public final class Simulation {
                 group -> new KeyThieves(group.context(), group.conspiracy()).lieInWait(storms.getFirst()::isRaging));
         world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
             if (has(Variant.RESIZES) && (!has(Variant.ROSTERS) || dice.nextBoolean())) {
-                if (storms.stream().allMatch(RandomFaults::mayLoseDisks) && members.mayAddASeat()) {
+                if (storms.stream().allMatch(RandomFaults::mayLoseDisks)) {
                     recruitALaterLiar(members);
-                    traffic.burst();
-                    addASeat(members);
-                    hideTheNextSeat(storms.getFirst());
+                    if (resize(members)) {
+                        hideTheNextResize(storms.getFirst());
+                    }
                 }
             } else if (members.isComplete()) {
                 traffic.burst();
@@ -419,18 +471,22 @@ public final class Simulation {
     }
 
     /** They hide only the one, since they could otherwise be a quorum with a node that starts from an old roster. */
-    private void hideTheNextSeat(RandomFaults storm) {
-        int size = exchange.context().size();
+    private void hideTheNextResize(RandomFaults storm) {
+        int generation = generation();
         long untilMicros = world.nowMicros() + dice.anyScale(World.SECOND, 10 * World.SECOND);
         int epoch = exchange.context().keyring().latest().epoch();
         if (dice.nextBoolean()) {
             groups.stream()
                     .flatMap(group -> group.machines().stream())
                     .filter(machine -> !machine.isHonest() && machine.epochKnown() == epoch)
-                    .forEach(liar -> liar.hideNewSeatsWhile(() -> storm.isRaging()
-                            && world.nowMicros() < untilMicros
-                            && exchange.context().size() <= size + 1));
+                    .filter(liar -> exchange.context().checker().honestMembers().isStaying(liar.member()))
+                    .forEach(liar -> liar.hideResizesWhile(() ->
+                            storm.isRaging() && world.nowMicros() < untilMicros && generation() <= generation + 1));
         }
+    }
+
+    private int generation() {
+        return exchange.context().checker().honestMembers().generation();
     }
 
     private Stream<SimulatedMachine> honestMachines() {
@@ -665,7 +721,7 @@ public final class Simulation {
     }
 
     private boolean hasAQuorumThatVotes(SimulatedExchange group) {
-        return IntStream.range(0, exchange.context().size())
+        return exchange.context().members().stream()
                         .filter(member -> group.member(member).isVoting())
                         .count()
                 >= exchange.context().quorum();

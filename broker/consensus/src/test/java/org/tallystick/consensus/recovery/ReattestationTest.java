@@ -30,7 +30,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.roster.SeatChange;
 
-/** Five members certify anew a batch from the time when they were four. */
+/** Five members certify anew a batch from the time when they were four, and the other way round. */
 class ReattestationTest {
     private static final int NEWCOMER = 4;
 
@@ -58,6 +58,26 @@ class ReattestationTest {
         RecoveryPlanner.verifierFor(roster, 0).verify(new CertifiedHeader(List.of(batch.header()), made));
     }
 
+    @Test
+    void afterALeaveItTakesTheLargerQuorumOfTheBatchsOwnGeneration() throws InvalidProofException {
+        Roster shrunk = roster.with(new Amendment(SeatChange.leaving(2, 3), 2, null));
+        long view = roster.generation().firstView(0);
+        Batch later =
+                Batch.checkpointAfter(batch.head(), 0, 0, 2_000, 0, new Checkpoint(empty, empty, Retention.DEFAULT));
+        var ofFive = new Reattestation.AttestRequest(
+                new CertifiedHeader(List.of(later.header()), attestedBy(Leaf.of(view, later), 0, 1, 2, 3)),
+                attestedBy(Leaf.of(view, batch), 0, 1, 2, 3));
+        var staying = new Reattestation(new Seat(shrunk, 0, 0), signerOf(0));
+        IntStream.of(1, 2, 3).forEach(seat -> staying.addVote(attestedBy(Leaf.of(view, later), seat)));
+        assertThat(staying.certify(ofFive)).as("with the leaver's vote").isEmpty();
+
+        staying.addVote(attestedBy(Leaf.of(view, later), NEWCOMER));
+
+        RecoveryPlanner.verifierFor(shrunk, 0)
+                .verify(new CertifiedHeader(
+                        List.of(later.header()), staying.certify(ofFive).orElseThrow()));
+    }
+
     private Roster grown() {
         Roster founding = Roster.founding(
                 "test",
@@ -83,7 +103,11 @@ class ReattestationTest {
     }
 
     private QuorumProof attestedBy(int... seats) {
-        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+        return attestedBy(Leaf.of(0, batch), seats);
+    }
+
+    private QuorumProof attestedBy(Leaf leaf, int... seats) {
+        var bundle = new Bundle(List.of(leaf));
         return new QuorumProof(
                 Phase.ATTEST,
                 bundle.leaf(0),

@@ -175,7 +175,13 @@ public final class AppProcess {
     }
 
     private boolean isRunning() {
-        return isAlive && generation == context.checker().apps().generation();
+        return isAlive
+                && generation == context.checker().apps().generation()
+                && !context.keyring().latest().hasLeft(member());
+    }
+
+    public int member() {
+        return app.credential().app().member();
     }
 
     private void guard(Runnable productCode) {

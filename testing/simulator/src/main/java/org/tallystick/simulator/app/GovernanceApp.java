@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.AdminEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.invariant.HonestMembers;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Milestone;
@@ -27,7 +29,11 @@ public final class GovernanceApp {
     private final AppProcess courier;
     private final Runnable whenEnacted;
 
+    private final int firstGeneration;
+    private @Nullable Decision last;
+
     private GovernanceApp(GroupContext context, int proposer, Runnable whenEnacted) {
+        firstGeneration = context.checker().honestMembers().generation();
         this.context = context;
         this.whenEnacted = whenEnacted;
         courier = new AppProcess(context, context.app(proposer, Courier.NAME), ClientOptions.DEFAULT);
@@ -59,7 +65,11 @@ public final class GovernanceApp {
         courier.use(client -> courier.whenDone(record.apply(client.admin(), key), this::onCounted, failure -> {
             boolean isRetired =
                     !context.keyring().authority(member).verifyingKey().equals(key.verifyingKey());
-            if (failure.failure() == Failure.NO_EFFECT && isRetired) {
+            if (failure.failure() == Failure.NO_EFFECT
+                    && last != null
+                    && context.keyring().latest().hasLeft(member)) {
+                onCounted(last);
+            } else if (failure.failure() == Failure.NO_EFFECT && isRetired) {
                 context.world().trace("office", () -> "signs again with the new key of member " + member);
                 submit(member, record);
             } else {
@@ -69,6 +79,7 @@ public final class GovernanceApp {
     }
 
     private void onCounted(Decision decision) {
+        last = decision;
         SimulatedMembers founders = context.founders();
         if (decision.state() == Decision.State.ENACTED || decision.state() == Decision.State.APPROVED) {
             context.world().record(Milestone.MOTION_ENACTED, "office");
@@ -80,16 +91,26 @@ public final class GovernanceApp {
         Roster roster = context.keyring().latest();
         List<String> approvers = decision.side(true, roster);
         Invariant.P6_NO_FALSE_FAILURE.require(
-                approvers.size() < context.quorum() && decision.state() == Decision.State.OPEN,
+                approvers.size() < largestQuorum() && decision.state() == Decision.State.OPEN,
                 () -> "not enacted: " + decision);
         int next = IntStream.range(0, context.size())
                 .map(step -> (decision.motion().proposer() + step) % context.size())
-                .filter(member -> !approvers.contains(roster.memberName(member)))
+                .filter(member -> roster.hasSeat(member) && !approvers.contains(roster.memberName(member)))
                 .findFirst()
                 .orElseThrow();
         submit(
                 next,
                 (admin, key) -> admin.vote(MotionVote.sign(
                         founders.roster().exchange(), key, decision.motion().digest(), next, true)));
+    }
+
+    /** Since it was proposed. A smaller one counts only from the next vote on. */
+    private int largestQuorum() {
+        HonestMembers members = context.checker().honestMembers();
+        return IntStream.rangeClosed(firstGeneration, members.generation())
+                .map(generation ->
+                        SimulatedMembers.quorumOf(members.seatsOf(generation).size()))
+                .max()
+                .orElseThrow();
     }
 }

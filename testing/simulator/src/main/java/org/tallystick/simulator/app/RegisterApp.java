@@ -37,7 +37,7 @@ public final class RegisterApp implements SimulatedApp {
     }
 
     private AppProcess newProcess() {
-        int home = context.dice().nextInt(context.founders().size());
+        int home = context.anyHome();
         return new AppProcess(
                 context, identity, ClientOptions.DEFAULT.withHome(home), ClientOptions.DEFAULT.requestTimeout());
     }

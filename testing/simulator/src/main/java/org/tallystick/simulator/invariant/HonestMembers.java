@@ -1,29 +1,58 @@
 package org.tallystick.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.world.SimulatedMembers;
 
-/** Which members are honest. Only the simulator knows. */
+/** Which members are honest. Only the simulator knows. One that has left stays so until its keys leak. */
 public final class HonestMembers {
     private final SimulatedMembers founders;
     private final Set<Integer> honest;
+    private final Set<Integer> underNotice = new TreeSet<>();
+
+    /** The seats of each generation so far, which some nodes may not know yet. */
+    private final List<List<Integer>> generations = new ArrayList<>();
+
     private int size;
 
     HonestMembers(SimulatedMembers founders) {
         this.founders = founders;
         honest = new TreeSet<>(founders.members());
+        generations.add(founders.members());
         size = founders.size();
     }
 
     public void addSeat() {
+        generations.add(Stream.concat(present().stream(), Stream.of(size)).toList());
         honest.add(size++);
+    }
+
+    /** Its leaving has been approved. */
+    public void giveNotice(int member) {
+        underNotice.add(member);
+    }
+
+    public boolean isStaying(int member) {
+        return !underNotice.contains(member);
+    }
+
+    public void vacate(int member) {
+        generations.add(present().stream().filter(seat -> seat != member).toList());
+        requireFewLiars();
     }
 
     public void addLiar(int member) {
         honest.remove(member);
+        requireFewLiars();
+    }
+
+    private void requireFewLiars() {
         if (liarCount() > maxFaulty()) {
             throw new IllegalArgumentException("Nothing is promised with more than f liars");
         }
@@ -37,39 +66,60 @@ public final class HonestMembers {
         return honest.contains(member);
     }
 
+    /** Among the present members. */
     public int liarCount() {
-        return size() - honest.size();
+        return (int) present().stream().filter(member -> !isHonest(member)).count();
     }
 
-    /** How many members there are by now, which some nodes may not know yet. */
+    /** How many seats there are by now, vacant ones included. */
     public int size() {
         return size;
     }
 
+    public List<Integer> present() {
+        return generations.getLast();
+    }
+
+    public int generation() {
+        return generations.size() - 1;
+    }
+
+    public List<Integer> seatsOf(int generation) {
+        return generations.get(generation);
+    }
+
     public int maxFaulty() {
-        return SimulatedMembers.maxFaultyOf(size);
+        return SimulatedMembers.maxFaultyOf(present().size());
+    }
+
+    static int generationOf(long view) {
+        return (int) (view >> 32 & 0xff);
     }
 
     /** How many members vote in that view. */
     int sizeIn(long view) {
-        return founders.size() + (int) (view >> 32 & 0xff);
+        return seatsOf(generationOf(view)).size();
     }
 
-    /** How many honest members any quorum of the first so many holds. */
-    int honestInQuorumOf(int members) {
-        return SimulatedMembers.quorumOf(members)
-                - members
-                + (int) honest.stream().filter(member -> member < members).count();
+    public int leaderOf(int partition, long view) {
+        return seatsOf(generationOf(view)).get(LeaderSchedule.leader(partition, view, sizeIn(view)));
+    }
+
+    /** How many honest members any quorum of that generation holds. */
+    int honestInQuorumOf(int generation) {
+        List<Integer> seats = seatsOf(generation);
+        return SimulatedMembers.quorumOf(seats.size())
+                - (int) seats.stream().filter(member -> !isHonest(member)).count();
     }
 
     boolean isQuorumWithLiarsIn(long view, long honestMembers) {
-        return honestMembers >= honestInQuorumOf(sizeIn(view));
+        return honestMembers >= honestInQuorumOf(generationOf(view));
     }
 
     /** For what no view dates: among the members of any time so far. */
     boolean isQuorumWithLiars(long honestMembers) {
-        return IntStream.rangeClosed(founders.size(), size)
-                .anyMatch(members -> honestMembers >= honestInQuorumOf(members));
+        return IntStream.range(0, generations.size())
+                .anyMatch(generation -> honestMembers >= honestInQuorumOf(generation));
     }
 
     String nameOf(int member) {

@@ -76,7 +76,7 @@ public final class InvariantChecker {
     private final long[] lastSignedInRecovery;
     private final BitSet haveSigned = new BitSet();
     private final long[] highestGovernanceSynced;
-    private final int[] sizesKnown = new int[SimulatedMembers.MOST];
+    private final int[] generationsKnown = new int[SimulatedMembers.MOST];
     private boolean hasHadARecovery;
 
     /** Watches one group. What concerns the whole exchange it shares with group 0's checker, if it is given that. */
@@ -214,9 +214,9 @@ public final class InvariantChecker {
         heightsOwed.clear();
     }
 
-    /** @param size how many members its roster has */
-    public void onRecovered(int member, int size, RecoveredState recovered, boolean isDamaged) {
-        sizesKnown[member] = size;
+    /** @param generation that of its roster */
+    public void onRecovered(int member, int generation, RecoveredState recovered, boolean isDamaged) {
+        generationsKnown[member] = generation;
         votes.values().forEach(audit -> audit.onRestart(member));
         if (!honestMembers.isHonest(member)) {
             return;
@@ -238,17 +238,18 @@ public final class InvariantChecker {
         var owed = new TreeMap<Integer, Long>();
         messageRecord
                 .partitions()
-                .forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, size, partition)));
+                .forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, generation, partition)));
         heightsOwed.put(member, owed);
     }
 
-    private long heightThatAnyQuorumShows(int asker, int size, int partition) {
-        return honestMembers.honest().stream()
-                .filter(member -> member != asker && member < size)
+    private long heightThatAnyQuorumShows(int asker, int generation, int partition) {
+        return honestMembers.seatsOf(generation).stream()
+                .filter(member -> member != asker && honestMembers.isHonest(member))
                 .map(member -> heightShownBy(member, partition))
                 .sorted()
-                .toList()
-                .get(Math.max(0, honestMembers.honestInQuorumOf(size) - 2));
+                .skip(Math.max(0, honestMembers.honestInQuorumOf(generation) - 2))
+                .findFirst()
+                .orElse(0L);
     }
 
     /** A recovery may give a node the batches of a topic that it does not know yet. It says nothing of those. */
@@ -487,11 +488,12 @@ public final class InvariantChecker {
     }
 
     private void requireOwnGeneration(int member, Leaf leaf) {
-        int size = honestMembers.sizeIn(leaf.view());
+        int generation = HonestMembers.generationOf(leaf.view());
         Invariant.VOTES_STAY_IN_THEIR_GENERATION.require(
-                size == sizesKnown[member],
-                () -> honestMembers.nameOf(member) + " knows of " + sizesKnown[member] + " members, and voted for "
-                        + TraceFormat.leaf(leaf) + " among " + size);
+                generation == generationsKnown[member]
+                        && honestMembers.seatsOf(generation).contains(member),
+                () -> honestMembers.nameOf(member) + " is in generation " + generationsKnown[member]
+                        + ", and voted for " + TraceFormat.leaf(leaf) + " of generation " + generation);
     }
 
     /** In a following group, a node that loses its disk finds the partitions that it voted in only if this holds. */
@@ -521,7 +523,7 @@ public final class InvariantChecker {
     private void onLockHeight(int member, Statement.LockHeight lock) {
         int size = honestMembers.sizeIn(lock.view());
         boolean isChange = lock.view() > Math.ceilDiv(lock.view() >> 32 << 32, size) * size;
-        if (isChange && LeaderSchedule.leader(lock.partition(), lock.view(), size) == member) {
+        if (isChange && honestMembers.leaderOf(lock.partition(), lock.view()) == member) {
             onViewChange(member, new Term(lock.partition(), lock.view()));
         }
     }

@@ -74,6 +74,11 @@ public final class RosterAudit {
                             == roster.seatHistory()
                                     .epochAt(isGovernance ? header.height() - 1 : header.governanceHeight()),
                     () -> who + " certified " + header);
+            Invariant.RETIRED_KEYS_DECIDE_NOTHING.require(
+                    batch.isCheckpoint()
+                            || batch.slices().stream()
+                                    .allMatch(slice -> in(header.epoch()).hasSeat(slice.member())),
+                    () -> who + " certified a slice of a member that had left, in " + header);
         }
         BatchHeader last = range.last().header();
         try {

@@ -15,7 +15,6 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.SimulatedMembers;
@@ -88,8 +87,7 @@ final class VoteAudit {
         Invariant.NO_VOTE_BELOW_A_REPORTED_VIEW.require(
                 phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
                 () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
-        if (phase != Phase.ATTEST
-                || LeaderSchedule.leader(leaf.partition(), leaf.view(), honestMembers.sizeIn(leaf.view())) == member) {
+        if (phase != Phase.ATTEST || honestMembers.leaderOf(leaf.partition(), leaf.view()) == member) {
             Leaf first = voter.vouchedFor.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
             Invariant.NO_MEMBER_IS_FRAMED.require(
                     first == null || first.equals(leaf), () -> describe(member, phase, leaf) + " after " + first);

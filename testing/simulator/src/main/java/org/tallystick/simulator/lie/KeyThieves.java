@@ -51,13 +51,13 @@ public final class KeyThieves {
 
     /** With q - 1 peers that lie, are thieves or are as unaware as it is, the node would be a faulty one. So they stop short of that. */
     private void ambush(SimulatedMachine victim) {
-        int liars = context.checker().honestMembers().liarCount();
+        int liars = gang.members().size();
         long unaware = honest().stream()
                 .filter(other ->
                         !other.equals(victim) && !leakedKeysTrustedBy(other).isEmpty())
                 .count();
         List<Integer> stolen = dice.shuffled(leakedKeysTrustedBy(victim)).stream()
-                .limit(Math.max(0, context.quorum() - 2 - liars - unaware))
+                .limit(Math.max(0, quorumOf(victim) - 2 - liars - unaware))
                 .toList();
         if (stolen.isEmpty()) {
             return;
@@ -68,7 +68,7 @@ public final class KeyThieves {
             // The network lets through just so many others that the thieves would complete a quorum.
             List<Integer> heard = dice.shuffled(context.members()).stream()
                     .filter(seat -> seat != victim.member() && !stolen.contains(seat))
-                    .limit(context.quorum() - 1L - stolen.size())
+                    .limit(quorumOf(victim) - 1L - stolen.size())
                     .toList();
             Runnable heal = context.network()
                     .block((from, to, _) ->
@@ -77,8 +77,17 @@ public final class KeyThieves {
         }
     }
 
+    private int quorumOf(SimulatedMachine victim) {
+        return Math.min(
+                context.quorum(),
+                context.rosters().in(victim.epochKnown()).generation().quorum());
+    }
+
     private List<Integer> leakedKeysTrustedBy(SimulatedMachine machine) {
-        return context.members().stream()
+        return context.rosters()
+                .in(machine.epochKnown())
+                .seats()
+                .boxed()
                 .filter(seat -> seat != machine.member() && !gang.members().contains(seat))
                 .filter(seat -> context.keyring().hasLeaked(machine.epochKnown(), group, seat))
                 .toList();

@@ -28,8 +28,8 @@ import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.World;
 
 /**
- * Once a seat has been added, the liars go back to the last proposals from before it. They send those again, vote for them, and add
- * their signatures to whatever honest members had signed. By then there may be more liars than that generation could bear.
+ * Once a member has come or left, the liars go back to the last proposals from before it. They send those again, vote for them, and add
+ * their signatures to whatever honest members had signed. By then they may have the leavers' keys, and be more than that generation could bear.
  */
 public final class OldQuorums {
     private static final int KEPT_OF_A_GENERATION = 24;
@@ -106,11 +106,12 @@ public final class OldQuorums {
         }
         for (Phase phase : Phase.values()) {
             var votes = new TreeMap<>(round.votes.getOrDefault(phase, Map.of()));
-            for (int liar : gang.members().stream().filter(old::hasSeat).toList()) {
+            for (int liar : old.seats().filter(this::hasTheKeyOf).toArray()) {
                 int group = context.founders().group();
-                SigningKey key = context.keyring().nodeKeys(roster, group, liar).signing();
+                Roster own = context.keyring().lastWith(liar);
+                SigningKey key = context.keyring().nodeKeys(own, group, liar).signing();
                 Envelope envelope = Envelope.sign(
-                        roster, group, liar, key, List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL)));
+                        own, group, liar, key, List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL)));
                 send(liar, envelope);
                 votes.putIfAbsent(liar, new SignedVote(LeafSet.ALL, envelope.proofOf(0)));
             }
@@ -128,6 +129,10 @@ public final class OldQuorums {
                                 List.of(round.proposal.entries().get(index).batch())));
             }
         }
+    }
+
+    private boolean hasTheKeyOf(int seat) {
+        return !context.checker().honestMembers().isHonest(seat);
     }
 
     private void send(int liar, PeerMessage message) {

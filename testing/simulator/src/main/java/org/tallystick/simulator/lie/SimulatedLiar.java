@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -43,6 +44,7 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
     private final SimulatedMachine machine;
     private final Set<Lie> repertoire = EnumSet.noneOf(Lie.class);
     private final double eagerness;
+    private @Nullable Roster lastRoster;
 
     SimulatedLiar(
             Conspiracy gang, GroupContext context, SimulatedMachine machine, Collection<Lie> lies, double eagerness) {
@@ -102,17 +104,26 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
 
     @Override
     public Seat seat() {
-        return new Seat(context.keyring().latest(), machine.group(), machine.member());
+        return new Seat(roster(), machine.group(), machine.member());
     }
 
     @Override
     public List<Integer> accomplices() {
-        return gang.members();
+        return gang.members().stream().filter(roster()::hasSeat).toList();
     }
 
     @Override
     public SigningKey keyOf(int accomplice) {
-        return keyIn(context.keyring().latest(), accomplice);
+        return keyIn(context.keyring().lastWith(accomplice), accomplice);
+    }
+
+    /** One that has left goes on as if it had not. */
+    private Roster roster() {
+        if (!context.keyring().latest().hasLeft(machine.member())) {
+            return context.keyring().latest();
+        }
+        lastRoster = lastRoster == null ? context.keyring().lastWith(machine.member()) : lastRoster;
+        return lastRoster;
     }
 
     private SigningKey keyIn(Roster roster, int member) {
@@ -206,10 +217,10 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
     @Override
     public Inspector inspectorAt(int peer) {
         return new Inspector(
-                new Seat(context.keyring().latest(), machine.group(), peer),
-                context.keyring()::latest,
+                new Seat(roster(), machine.group(), peer),
+                this::roster,
                 context.keyring()
-                        .nodeKeys(context.keyring().latest(), machine.group(), machine.member())
+                        .nodeKeys(roster(), machine.group(), machine.member())
                         .agreement(),
                 context.signatures(),
                 world::nowMicros);
@@ -217,7 +228,7 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
 
     @Override
     public int leakedEpochs() {
-        return context.keyring().leakedEpochs();
+        return Math.min(context.keyring().leakedEpochs(), roster().epoch() + 1);
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class SimulatedRogueApps {
     /** The one that lying members use too. */
     RogueApp own() {
         if (own == null) {
-            own = issue(0, "rogue");
+            own = issue(context.keyring().homes().getFirst(), "rogue");
         }
         return own;
     }

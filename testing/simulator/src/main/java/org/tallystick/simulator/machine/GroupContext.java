@@ -3,7 +3,6 @@ package org.tallystick.simulator.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -62,21 +61,26 @@ public record GroupContext(
         return groups.apply(group);
     }
 
-    /** How many members there are by now. */
+    /** How many seats there are by now, vacant ones included. */
     public int size() {
         return checker.honestMembers().size();
     }
 
     public int maxFaulty() {
-        return SimulatedMembers.maxFaultyOf(size());
+        return SimulatedMembers.maxFaultyOf(members().size());
     }
 
     public int quorum() {
-        return SimulatedMembers.quorumOf(size());
+        return SimulatedMembers.quorumOf(members().size());
     }
 
     public List<Integer> members() {
-        return IntStream.range(0, size()).boxed().toList();
+        return checker.honestMembers().present();
+    }
+
+    /** A founder that will not leave, and so can have an app to the end. */
+    public int anyHome() {
+        return dice().oneOf(keyring.homes());
     }
 
     public SimulatedMembers.App app(int member, String name) {

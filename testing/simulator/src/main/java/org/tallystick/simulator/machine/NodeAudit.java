@@ -157,7 +157,7 @@ final class NodeAudit implements NodeObserver {
                 .filter(sender -> !sender.isRetiredIn(known))
                 .count();
         Invariant.WORDS_GO_WITH_THEIR_KEY.require(
-                inUse + 1 >= SimulatedMembers.quorumOf(known.members().size()),
+                inUse + 1 >= SimulatedMembers.quorumOf(known.presentMembers().size()),
                 () -> machine + " is current on the surveys of " + inUse + " keys that are in use");
     }
 

@@ -64,7 +64,7 @@ public final class SimulatedConnection implements Connection {
                         .filter(candidate -> candidate.member() == member)
                         .toList());
         SimulatedNode running = machine.process();
-        node = running == null || machine.isHiddenFromApps() || app.member() >= running.size() ? null : running;
+        node = running == null || machine.isHiddenFromApps() || !running.hasSeat(app.member()) ? null : running;
         if (node == null) {
             down(this::refuse);
         } else {

@@ -33,7 +33,6 @@ import org.tallystick.simulator.invariant.InvariantViolation;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
-import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.archive.BatchLocation;
@@ -50,13 +49,15 @@ public final class SimulatedMachine {
     private final String name;
     private final SimulatedClock clock;
     private final SimulatedStorage storage;
+    private final SimulatedFarewell farewell;
     private final NetworkCosts networkCosts = new NetworkCosts();
     private Behaviour behaviour = Behaviour.HONEST;
     private @Nullable SimulatedNode process;
     private boolean isHiddenFromApps;
     private boolean hasRun;
+    private boolean isScrapped;
     private Runnable onStart = () -> {};
-    private BooleanSupplier hidesNewSeats = () -> false;
+    private BooleanSupplier hidesResizes = () -> false;
     private AdmissionSizes admissionSizes;
 
     /** A second machine for one member is its twin. */
@@ -74,6 +75,7 @@ public final class SimulatedMachine {
         name = context.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new SimulatedClock(world, context.dice().nextDouble(0.95, 1.05));
         storage = new SimulatedStorage(context, seat, name);
+        farewell = new SimulatedFarewell(context, this);
         admissionSizes = member % 2 == 0 ? AdmissionSizes.DEFAULT : NARROW_ADMISSION;
         context.network().add(this, isTwin);
     }
@@ -83,7 +85,12 @@ public final class SimulatedMachine {
         if (process != null && process.isLeaving()) {
             exit();
         }
-        if (process == null) {
+        if (isScrapped) {
+            return;
+        }
+        if (process == null && storage.roster().hasLeft(member())) {
+            farewell.begin();
+        } else if (process == null) {
             if (hasRun) {
                 world.record(Milestone.RESTART, this);
             }
@@ -212,7 +219,14 @@ public final class SimulatedMachine {
         stop(Accident.POWER_LOSS);
     }
 
+    /** For a member that has left. Its keys may live on in other hands. */
+    public void scrap() {
+        isScrapped = true;
+        cutPower();
+    }
+
     private void stop(Accident how) {
+        farewell.end();
         if (process != null) {
             world.record(how, this);
             process.die(how == Accident.PROCESS_KILLED);
@@ -294,21 +308,20 @@ public final class SimulatedMachine {
                 || process.replica().gauges().recoverySigners() > context.maxFaulty() + 1;
     }
 
-    /** While the condition holds, its node takes no notice of a new seat. Only for a liar. */
-    public void hideNewSeatsWhile(BooleanSupplier condition) {
-        hidesNewSeats = condition;
+    /** While the condition holds, its node takes no notice of a member that comes or leaves. Only for a liar. */
+    public void hideResizesWhile(BooleanSupplier condition) {
+        hidesResizes = condition;
     }
 
-    boolean hidesNewSeats() {
-        return hidesNewSeats.getAsBoolean();
+    boolean hidesResizes() {
+        return hidesResizes.getAsBoolean();
     }
 
-    /** True unless one more member would leave its last recovery too few signatures. */
-    public boolean hasSignaturesForAnotherSeat() {
+    /** True if it is up, and any last recovery of its has more signatures in use than that. */
+    public boolean hasRecoverySignersBeyond(int count) {
         return process != null
                 && (process.replica().enactedRecovery() == 0
-                        || process.replica().gauges().recoverySigners()
-                                > SimulatedMembers.maxFaultyOf(context.size() + 1));
+                        || process.replica().gauges().recoverySigners() > count);
     }
 
     public void setOnStart(Runnable onStart) {
@@ -322,7 +335,7 @@ public final class SimulatedMachine {
                         group(), member(), storage.roster().keyEpoch(group(), member()), storage.roster());
     }
 
-    /** As the real node does once its keys are retired or there are more members: it stops, and starts again. */
+    /** As the real node does once its keys are retired or there are other members: it stops, and starts again. */
     void retire(SimulatedNode retired) {
         if (retired.equals(process)) {
             world.record(Milestone.NODE_RETIRED, this);
@@ -436,7 +449,7 @@ public final class SimulatedMachine {
 
     /** How often its node has held that member to have proposed two batches for one place. */
     public long equivocationsOf(int member) {
-        return process == null || member >= process.size()
+        return process == null || !process.hasSeat(member)
                 ? 0
                 : process.replica().gauges().conduct(member).equivocations();
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.cold.BucketReader;
 import org.tallystick.cold.ColdSettings;
@@ -64,7 +63,7 @@ public final class SimulatedMirror implements Network.Connection {
     }
 
     public static List<MirrorAddress> allOf(Roster roster) {
-        return IntStream.range(0, roster.members().size())
+        return roster.seats()
                 .mapToObj(member ->
                         new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"))
                 .toList();

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.config.NodeSecrets;
@@ -103,10 +102,7 @@ final class SimulatedNode implements Platform, PeerSender {
         rosters = new LatestRoster(seat.roster(), this::keep);
         groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = context.keyring().nodeKeys(seat.roster(), seat.groupId(), seat.member());
-        peers = IntStream.range(0, seat.size())
-                .boxed()
-                .filter(peer -> peer != seat.member())
-                .toList();
+        peers = seat.peers().boxed().toList();
         loopTimer = new LoopTimer(world, machine, () -> run(this::takeTurn));
         audit = new NodeAudit(context, machine, () -> replica().epoch());
         store = machine.storage()
@@ -142,7 +138,7 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     private boolean hides(Roster roster) {
-        return seat.isOutgrownBy(roster) && machine.hidesNewSeats();
+        return seat.isOutgrownBy(roster) && machine.hidesResizes();
     }
 
     PresentedIdentity identity() {
@@ -489,9 +485,9 @@ final class SimulatedNode implements Platform, PeerSender {
         run(assembly.diskSpace()::look);
     }
 
-    /** How many members it has started with. */
-    int size() {
-        return seat.size();
+    /** Among the members with which it has started. */
+    boolean hasSeat(int member) {
+        return seat.roster().hasSeat(member);
     }
 
     boolean isAlive() {

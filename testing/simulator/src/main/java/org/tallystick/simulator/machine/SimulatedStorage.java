@@ -122,7 +122,7 @@ public final class SimulatedStorage {
 
     void onRecovered(RecoveredState recovered) {
         isDamaged |= isRotten;
-        context.checker().onRecovered(seat.member(), roster.members().size(), recovered, isDamaged);
+        context.checker().onRecovered(seat.member(), roster.generation().number(), recovered, isDamaged);
         knowsOfAmnesia = false;
         if (recovered.hasAmnesia()) {
             onAmnesia(true);
@@ -472,6 +472,7 @@ public final class SimulatedStorage {
     private boolean isWitnessedAbove(long counter) {
         return context.network().machines().stream()
                 .filter(peer -> peer.isHonest() && !peer.storage().isImpaired() && peer.member() != seat.member())
+                .filter(peer -> context.checker().honestMembers().isStaying(peer.member()))
                 .anyMatch(peer -> context.checker().counterWitnessed(peer.member(), seat.member()) > counter);
     }
 

@@ -5,14 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 /** Every secret key of one run, the latest roster that any node has proof of, and which retired keys have leaked. */
 public final class Keyring {
@@ -20,10 +22,12 @@ public final class Keyring {
     private final Map<VerifyingKey, SigningKey> authorities = new HashMap<>();
     private Roster latest;
     private int leakedEpochs;
-    private IntConsumer onNewSeat = _ -> {};
+    private Consumer<SeatChange> onResize = _ -> {};
+    private List<Integer> homes;
 
     public Keyring(SimulatedMembers founders) {
         latest = founders.roster();
+        homes = founders.members();
         for (int member = founders.size(); member < SimulatedMembers.MOST; member++) {
             SigningKey key = founders.authority(member);
             authorities.put(key.verifyingKey(), key);
@@ -43,14 +47,34 @@ public final class Keyring {
     }
 
     public void onLearned(Roster roster) {
-        int seats = latest.members().size();
-        latest = amend(latest, roster);
-        IntStream.range(seats, latest.members().size()).forEach(onNewSeat);
+        while (latest.epoch() < roster.epoch()) {
+            Amendment next = roster.seatHistory().amendments().get(latest.epoch());
+            boolean resizes = next.change().vacates() || next.change().addsASeatTo(latest);
+            latest = latest.with(next);
+            if (resizes) {
+                onResize.accept(next.change());
+            }
+        }
     }
 
-    /** It is called as soon as any node has proof of the seat. */
-    public void setOnNewSeat(IntConsumer onNewSeat) {
-        this.onNewSeat = onNewSeat;
+    /** The latest in which the seat has a member. */
+    public Roster lastWith(int member) {
+        OptionalInt departure = latest.seatHistory().departureOf(member);
+        return departure.isEmpty() ? latest : latest.asOf(departure.getAsInt() - 1);
+    }
+
+    /** The founders that will never leave. */
+    public List<Integer> homes() {
+        return homes;
+    }
+
+    public void setHomes(List<Integer> homes) {
+        this.homes = List.copyOf(homes);
+    }
+
+    /** It is called as soon as any node has proof that a member has come or left. */
+    public void setOnResize(Consumer<SeatChange> onResize) {
+        this.onResize = onResize;
     }
 
     /** Gives a roster the other's later changes, as a connection does, and none of its groups. */
@@ -81,7 +105,7 @@ public final class Keyring {
 
     public SigningKey authority(int member) {
         return Objects.requireNonNull(
-                authorities.get(latest.members().get(member).authority()));
+                authorities.get(latest.seatHistory().lastHolderOf(member).authority()));
     }
 
     public Optional<SigningKey> leakedAuthority(int member) {
