@@ -447,7 +447,7 @@ final class Fetcher implements RouteUser {
         if (assignment.unconfirmed.canNeverBeConfirmed(epoch) && assignment.unconfirmed.hasOneJump()) {
             remove(assignment);
             recoveryCheck.checkJump(assignment, route.requestDeadline());
-        } else if (assignment.unconfirmed.canNeverBeConfirmed(epoch)) {
+        } else if (assignment.unconfirmed.canNeverBeConfirmed(epoch) && !assignment.unconfirmed.passAgain(trusted)) {
             subscriber.stop(
                     assignment,
                     new ClientException(

@@ -1,9 +1,14 @@
 package org.tallystick.client.engine.subscribe;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
@@ -12,6 +17,9 @@ import org.tallystick.ledger.proof.CertifiedRange;
  */
 final class UnconfirmedReads {
     private static final int NONE = Integer.MAX_VALUE;
+
+    /** After so many jumps it no longer keeps their proofs. */
+    private static final int MAX_PROOFS = 16;
 
     /** The roster's epoch under which the proof passed. */
     private int epoch = NONE;
@@ -24,6 +32,11 @@ final class UnconfirmedReads {
 
     /** Whether the last range since that jump was unconfirmed too. */
     private boolean hasReadOn;
+
+    /** What the reads rest on: the last proof before each jump, those for the jumps, and the last one since. */
+    private final List<CertifiedHeader> proofs = new ArrayList<>(0);
+
+    private @Nullable CertifiedHeader lastProof;
 
     private int reopenedInEpoch;
     private long count;
@@ -42,12 +55,20 @@ final class UnconfirmedReads {
             hasJumped = false;
         }
         count += isUnconfirmed ? 1 : 0;
+        lastProof = isUnconfirmed ? new CertifiedHeader(List.of(range.last().header()), range.certificate()) : null;
         if (!hasJumped) {
             epoch = isUnconfirmed ? presentEpoch : NONE;
         }
     }
 
     void onJump(CertifiedCheckpoint proof, boolean isUnconfirmed, int presentEpoch) {
+        if (!hasJumped) {
+            proofs.clear();
+        }
+        Stream.of(exist() ? lastProof : null, isUnconfirmed ? proof.batch() : null)
+                .filter(each -> each != null && proofs.size() < MAX_PROOFS)
+                .forEach(proofs::add);
+        lastProof = null;
         soleCheckpoint = isUnconfirmed && !exist() ? proof : null;
         hasReadOn = false;
         if (isUnconfirmed) {
@@ -93,6 +114,14 @@ final class UnconfirmedReads {
     /** By reading on. */
     boolean canNeverBeConfirmed(int presentEpoch) {
         return hasJumped && epoch < presentEpoch;
+    }
+
+    /** Whether all its proofs pass under the present roster too. They are then as good as if they had just come, and await a quorum. */
+    boolean passAgain(TrustedRoster trusted) {
+        boolean pass = proofs.size() < MAX_PROOFS
+                && Stream.concat(proofs.stream(), Stream.ofNullable(lastProof)).allMatch(trusted::stillProves);
+        epoch = pass ? trusted.roster().epoch() : epoch;
+        return pass;
     }
 
     boolean needReadingAgain(int presentEpoch) {

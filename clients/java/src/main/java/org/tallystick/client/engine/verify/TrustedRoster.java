@@ -217,6 +217,16 @@ public final class TrustedRoster {
                         .allMatch(group -> group < roster.groups().size());
     }
 
+    /** Whether a proof that has passed under an earlier roster passes under this one. */
+    public boolean stillProves(CertifiedHeader proof) {
+        try {
+            verifier().verify(proof);
+            return true;
+        } catch (InvalidProofException tooOld) {
+            return false;
+        }
+    }
+
     /** See {@link RetiredKeys} for why that matters. */
     boolean usesAKeyRetiredBy(int epoch, CertifiedHeader proof) throws InvalidProofException {
         return usesAKeyRetiredBy(epoch, proof.header(), proof.certificate());

@@ -306,6 +306,25 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.UNVERIFIABLE);
     }
 
+    /** The change has retired none of its signers, as a new seat does not either. */
+    @Test
+    void aMessageWhoseProofStillPassesIsConfirmedAcrossAGap() {
+        startReadingWithAQuorum();
+        exchange.write(FIRST_ID, "true too");
+        exchange.runUntil(() -> app.messages.size() == 2);
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        retireKeyOf(6);
+        exchange.log.signWith(exchange.latestRoster, newKeys);
+        exchange.checkpoint(FIRST_ID, 0);
+        exchange.trimEverything(FIRST_ID);
+        exchange.write(FIRST_ID, "last");
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(60_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("true", "true too", "last");
+    }
+
     /** KC-11. The thieves hold a quorum of the only keys that it knows, and keep it from every honest member. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
