@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class RandomSecrets {
     private int readersListed;
     private int messages;
     private int revocations;
+    private Set<Integer> lastReaders = Set.of();
 
     RandomSecrets(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -134,6 +136,13 @@ final class RandomSecrets {
                 owner, exchange.context().checker().placedTopic(TOPIC).orElseThrow());
     }
 
+    /** Publishers seal nothing under a key that a former member has, so the guide has the owner give the topic another. */
+    void onLeft(int member) {
+        if (lastReaders.contains(member)) {
+            restateReaders();
+        }
+    }
+
     private void restateReaders() {
         world.after(World.SECOND, () -> {
             if (isSettled()) {
@@ -202,6 +211,7 @@ final class RandomSecrets {
                         && exchange.context().checker().honestMembers().isStaying(member))
                 .filter(_ -> dice.nextBoolean())
                 .forEach(readers::add);
+        lastReaders = readers;
         return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
     }
 

@@ -392,6 +392,7 @@ public final class Simulation {
 
     private void seeOff(int leaver) {
         traffic.dismiss(leaver);
+        withSecrets(owner -> owner.onLeft(leaver));
         if (!exchange.member(leaver).isHonest()) {
             world.record(Milestone.LIAR_LEFT, exchange.member(leaver));
         }

@@ -280,7 +280,9 @@ class VacatedSeatTest {
     @Test
     void theKeysOfThoseWhoHaveLeftFoolNeitherAReaderNorTheNextMember() {
         found(10, 1);
-        List<String> texts = publishAndWait(600);
+        IntStream.of(7, 8, 9).forEach(member -> exchange.member(member).cutPower());
+        List<String> texts = publishAndWait(300);
+        exchange.startAll();
         letLeaveInTurn(0, 1, 2, 3, 4, 5);
         exchange.runUntil(() -> exchange.context().keyring().leakedEpochs() == 6);
         exchange.conspiracy().recruit(exchange.member(6), RetiredKeyLies.LIES, 1);

@@ -104,8 +104,9 @@ public final class Epochs {
 
     /** @throws ResizedException if that roster is of a later generation */
     void learn(Roster other) {
-        requireOwnGeneration(other);
-        if (other.epoch() > roster.epoch()) {
+        if (seat.isOutgrownBy(other)) {
+            throw new ResizedException();
+        } else if (other.epoch() > roster.epoch()) {
             roster = other;
             findKeys();
         }
@@ -127,12 +128,6 @@ public final class Epochs {
         }
         effects.rosterChanged(next);
         learn(next);
-    }
-
-    private void requireOwnGeneration(Roster other) {
-        if (seat.isOutgrownBy(other)) {
-            throw new ResizedException();
-        }
     }
 
     private void findKeys() {

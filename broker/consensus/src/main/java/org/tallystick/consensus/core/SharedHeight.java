@@ -52,13 +52,11 @@ final class SharedHeight {
         ByKey<Announced> announced = epochs.byKey(_ -> Announced.NOTHING);
         Moment last = moments.peekLast();
         boolean isNew = false;
-        for (int member = 0; member < seat.size(); member++) {
-            if (member != seat.member()) {
-                var present = new Announced(announcedBy.applyAsLong(member), boots.get(member), false);
-                Announced before = last == null ? Announced.NOTHING : last.announced.get(member);
-                isNew |= present.height != before.height || present.boot != before.boot;
-                announced.set(member, present);
-            }
+        for (int member : seat.peers().toArray()) {
+            var present = new Announced(announcedBy.applyAsLong(member), boots.get(member), false);
+            Announced before = last == null ? Announced.NOTHING : last.announced.get(member);
+            isNew |= present.height != before.height || present.boot != before.boot;
+            announced.set(member, present);
         }
         if (isNew && ofAQuorum(announced, Announced::height) > height) {
             if (moments.size() == MAX_MOMENTS) {

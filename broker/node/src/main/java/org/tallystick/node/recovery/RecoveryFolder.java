@@ -118,8 +118,9 @@ public final class RecoveryFolder {
                 .orElse(file(member, kind));
     }
 
+    /** Those that have left since count too, for a plan that they have helped to make. */
     List<Integer> membersWith(Kind kind) {
-        return roster.seats()
+        return IntStream.range(0, roster.members().size())
                 .filter(member -> Files.exists(existing(member, kind)))
                 .boxed()
                 .toList();
@@ -261,7 +262,7 @@ public final class RecoveryFolder {
             new RecoveryFolder(path, roster.asOf(epoch)).approvals(_ -> {}).forEach((plan, all) -> {
                 Set<Integer> members = signers.computeIfAbsent(plan, _ -> new HashSet<>());
                 all.forEach(signed -> members.add(signed.approval().member()));
-                if (members.size() >= quorumFor(all.getFirst())) {
+                if (members.size() >= quorumOfAnyKeysFor(all.getFirst())) {
                     plans.put(plan, all.getFirst().bases());
                 }
             });
@@ -289,6 +290,17 @@ public final class RecoveryFolder {
         return group < roster.groups().size()
                 ? SignedRecovery.quorumToEnact(signed.bases(), roster, group)
                 : roster.generation().quorum();
+    }
+
+    /** The smaller quorum after a leave is one of present keys. With retired ones it takes that of the planners. */
+    private int quorumOfAnyKeysFor(SignedPlan signed) {
+        int group = signed.plan().group();
+        return group < roster.groups().size()
+                ? Math.max(
+                        quorumFor(signed),
+                        roster.generationOfKeys(group, signed.bases().keyEpoch())
+                                .quorum())
+                : quorumFor(signed);
     }
 
     private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {

@@ -12,7 +12,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,34 +22,18 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.governance.ChangeSeat;
-import org.tallystick.ledger.governance.Enactment;
-import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.MotionVote;
-import org.tallystick.ledger.log.Authorship;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.Records;
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.proof.SignedVote;
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.node.Interceptors;
 import org.tallystick.node.Node;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.ProvenChanges;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
@@ -185,33 +168,7 @@ class KeyRetiredInMidFrameTest {
         var entry = new NodeEntry(NEXT_KEYS.publicKeys(), old.peerAddress(), old.clientAddress());
         var change =
                 new SeatChange(1, THIEF, roster.members().get(THIEF), true, List.of(new SeatChange.Node(0, entry)));
-        var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new ChangeSeat(change)));
-        List<MotionVote> approvals = IntStream.range(0, 3)
-                .mapToObj(voter ->
-                        MotionVote.sign(roster.exchange(), files.authority(voter), motion.digest(), voter, true))
-                .toList();
-        var records = Records.of(List.of(new Enactment(motion, approvals).encode()));
-        var courier = Credential.issue(
-                roster.exchange(), files.authority(0), new AppId(0, "courier", NEXT_KEYS.publicKeys()));
-        var header = new SliceHeader(new PublisherId(courier.app(), 0), 0, 0, 0, 1, records.root());
-        Authorship signed = Authorship.sign(roster.exchange(), courier, NEXT_KEYS.signing(), List.of(header), 0)
-                .getFirst();
-        Batch batch = Batch.after(
-                ChainHead.genesis(roster.exchange(), 0), 0, 0, 1, 0, List.of(new Slice(header, signed, records)));
-
-        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
-        List<Statement> attest = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
-        List<SignedVote> votes = IntStream.range(0, 3)
-                .mapToObj(voter -> Envelope.sign(
-                        roster,
-                        0,
-                        voter,
-                        NodeConfig.read(files.configFile(voter)).keys().signing(),
-                        attest))
-                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
-                .toList();
-        return new EpochProof(1, batch, new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes))
-                .extend(roster);
+        return ProvenChanges.first(files, change);
     }
 
     /** Holds the replica's thread in the middle of sending a heartbeat. */
