@@ -100,6 +100,8 @@ The first planted bug for the end of a replica got through, since the exception 
 
 ## What is left
 
+[Letting a member leave](letting-a-member-leave.md#growings-loose-ends) has since dealt with the seed, the planted bugs and shrinking.
+
 - **Seed 8116 with `--resizes` and `--mirrors` fails P6, and is not mended.** A subscriber read without a quorum, as possibly stale. A second seat came, the batch was trimmed, and the subscriber stopped aloud with `UNVERIFIABLE`. It gave no wrong answer. By reading, that is the rule for retired keys in `UnconfirmedReads`.
 - `JoiningNodeTest` failed once, as it proposed the second seat straight after `roster enact`, which does not wait for a change to complete. `tally` rightly refused. The test now waits for a quorum, with the same assertions. A second reader found it as strict.
 - Whether a calm exchange is slower has not been measured.
