@@ -48,12 +48,12 @@ def await_epoch(rig: Rig, members: list[int], epoch: int) -> None:
         sleep(0.02)
 
 
-def enact(rig: Rig, number: Optional[str], everybody: Sequence[int], staying: Sequence[int], cut: str) -> None:
+def enact(rig: Rig, number: Optional[str], everybody: Sequence[int], staying: Sequence[int], cut: str, *more: object) -> None:
     """The power fails at the point that `cut` names."""
     epoch = json.loads(rig.roster.read_text())["epoch"] + 1
 
     def command() -> None:
-        rig.must("roster", "enact", number, "--timeout", 90, tries=5 if cut in ("enacting", "restarting") else 1)
+        rig.must("roster", "enact", number, *more, "--timeout", 90, tries=5 if cut in ("enacting", "restarting") else 1)
 
     def command_until(moment: Callable[[], object]) -> None:
         thread = threading.Thread(target=command)
@@ -104,7 +104,9 @@ def admit(rig: Rig, m: int, cut: str, may_turn: Sequence[int]) -> None:
         rig.crash(everybody, 1)
         rig.await_well()
     await_candidate(rig)
-    enact(rig, number, everybody, everybody, cut)
+    accepted = rig.folders[m] / "accepted"
+    rig.must("roster", "accept", "--roster", rig.roster, "--authority", rig.folders[m] / "authority.key", "--out", accepted)
+    enact(rig, number, everybody, everybody, cut, "--accepted", accepted)
     complete(rig, cut)
     rig.mark("members", len(ALL))
     rig.issue(f"app{m}", m)

@@ -157,6 +157,14 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
     must(header.level >= 4 && roster.seats < MOST_MEMBERS, "a seat is added before level 4, or beyond the 31st");
     const hasANodeIn = (group: number) => motion.nodes.some((node) => node.group === group);
     must([...roster.foundingGroups.keys()].every(hasANodeIn), "a new seat lacks a node in a founding group");
+    const acceptance = approvals.pop();
+    const accepted = signedBytes("vote", roster.exchange, roster.exchange, u8(MOST_MEMBERS), u8(1));
+    must(
+      acceptance?.member === MOST_MEMBERS &&
+        same(acceptance.motion, roster.exchange) &&
+        verifyEd25519(motion.holder!.authorityKey, accepted, acceptance.signature),
+      "a new member has not accepted its seat",
+    );
   }
 
   const voters = new Set(approvals.map((approval) => approval.member));

@@ -69,7 +69,7 @@ function seatChange(exchange: ForgedExchange) {
     }
     if (addsASeat) exchange.generations.push([...members, member]);
   };
-  return { encoded, apply, resizes: addsASeat };
+  return { encoded, apply, resizes: addsASeat, newcomer: addsASeat ? holder.authority : undefined };
 }
 
 function epochProof(exchange: ForgedExchange): Bytes {
@@ -90,6 +90,12 @@ function epochProof(exchange: ForgedExchange): Bytes {
     const signer = flaws.either("approver's key", authority, Signer.named(`m${member}`));
     return concat(u8(flaws.small("kind of vote", 4)), body, exchange.sign(signer, "vote", body));
   });
+  if ("newcomer" in change && change.newcomer && !flaws.at("acceptance left out")) {
+    const accepted = flaws.hash("accepted exchange", exchange.hash);
+    const body = concat(accepted, u8(flaws.small("accepting seat", 31, exchange.seats)), u8(1));
+    const signer = flaws.either("accepting key", change.newcomer, Signer.named("m0"));
+    approvals.push(concat(u8(4), body, exchange.sign(signer, "vote", body)));
+  }
   const rest = flaws.either("enactment's end", new Uint8Array(), u8(0));
   const enactment = concat(u8(flaws.small("kind of record", 32)), motion, list(approvals), rest);
   const log = new ForgedLog(

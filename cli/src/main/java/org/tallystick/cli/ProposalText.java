@@ -89,7 +89,9 @@ final class ProposalText {
                 "It has passed, but the roster has NOT changed yet"
                         + SeatChangeBuilder.resizeIn(decision.motion(), catalog.roster())
                                 .filter(change -> !change.vacates())
-                                .map(_ -> ". The newcomer's nodes can now fetch the history, with \"joining\": true.")
+                                .map(
+                                        _ ->
+                                                ". The newcomer's nodes can now fetch the history, with \"joining\": true. It then runs `tally roster accept`, whose file the next command takes as --accepted.")
                                 .orElse(", and the old keys still count.")
                         + "\nBefore "
                         + time(decision.motion().expiresAtMillis()) + ", run: tally roster enact " + decision.number();

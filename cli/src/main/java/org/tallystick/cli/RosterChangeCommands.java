@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -7,11 +9,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.config.RosterFile;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
@@ -45,9 +51,15 @@ final class RosterChangeCommands {
     @Command(
             name = "enact",
             description = "Put a change of the roster into effect, once its proposal has passed. Anyone can.")
-    static final class Enact implements Runnable {
+    static final class Enact implements Callable<Integer> {
         @Parameters(paramLabel = "NUMBER", description = "The proposal's.")
         private int number;
+
+        @Option(
+                names = "--accepted",
+                paramLabel = "FILE",
+                description = "For a new seat: its member's file from `tally roster accept`.")
+        private @Nullable Path accepted;
 
         // Off by default: see OVERLAP.
         @Option(names = "--overlap", description = OVERLAP)
@@ -57,10 +69,14 @@ final class RosterChangeCommands {
         private GovernanceOptions governance = new GovernanceOptions();
 
         @Override
-        public void run() {
+        public Integer call() throws IOException {
+            byte[] acceptance = accepted == null ? null : Files.readAllBytes(accepted);
             try (TallyClient client = governance.connect()) {
-                Enactment enactment = GovernanceSource.valueOf(
-                        client.governance().read(this::enactmentIn).join());
+                Enactment enactment = withAcceptance(
+                        GovernanceSource.valueOf(
+                                client.governance().read(this::enactmentIn).join()),
+                        acceptance,
+                        client.roster());
                 SeatChange change = enactment.change();
                 if (change.resizes(client.roster())) {
                     ResizeChecks.refuseOverlap(overlaps);
@@ -77,6 +93,31 @@ final class RosterChangeCommands {
                 System.out.println("Epoch " + change.epoch() + " has begun, with " + newsOf(change, client.roster())
                         + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"
                         + " and `tally roster status` shows when the change is complete.");
+                return 0;
+            }
+        }
+
+        private Enactment withAcceptance(Enactment approved, byte @Nullable [] acceptance, Roster roster) {
+            String name = approved.change().holder().name();
+            boolean addsASeat = approved.change().addsASeatTo(roster);
+            if (acceptance == null) {
+                if (addsASeat) {
+                    throw new CommandException(
+                            "Nothing was done, because " + name + " must accept its seat first. Once its nodes have"
+                                    + " caught up, it runs `tally roster accept`. Give its file with --accepted.");
+                }
+                return approved;
+            } else if (!addsASeat && !has(roster, approved.change())) {
+                throw new CommandException(
+                        "Nothing was done. Proposal " + number + " adds no seat, so leave --accepted out.");
+            }
+            try {
+                Enactment whole = approved.with(ByteReader.decode(acceptance, MotionVote::read));
+                MalformedException.require(whole.isAcceptedIn(roster.exchange()), "it is of another key or exchange");
+                return whole;
+            } catch (MalformedException e) {
+                throw new CommandException("Nothing was done, because " + accepted
+                        + " is not what `tally roster accept` has written for " + name + ": " + e.getMessage() + ".");
             }
         }
 

@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,6 +11,7 @@ import org.tallystick.config.MemberFile;
 import org.tallystick.config.RosterFile;
 import org.tallystick.config.RosterSignature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -190,6 +193,35 @@ final class RosterCommand {
         signed.write(NewFiles.require(out));
         System.out.println(
                 "Wrote " + out + ", signed by all. Send it to every member, to inspect and to compare its addresses.");
+    }
+
+    @Command(
+            description =
+                    "A future member: accept its seat, once its nodes have caught up. Nobody can enact the seat before.")
+    void accept(
+            @Option(
+                            names = "--roster",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "Any copy of the exchange's roster.")
+                    Path rosterFile,
+            @Option(names = "--authority", paramLabel = "FILE", required = true, description = AUTHORITY)
+                    Path authorityFile,
+            @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out)
+            throws IOException {
+        Roster roster = RosterFile.readSigned(rosterFile);
+        SigningKey authority = readAuthority(authorityFile);
+        if (roster.hasEverListed(authority.verifyingKey())) {
+            throw new CommandException("Nothing was written, because " + authorityFile
+                    + " is or was a member's key. Only a future member accepts a seat.");
+        }
+        Files.write(
+                NewFiles.require(out),
+                Enactment.acceptance(roster.exchange(), authority).encode());
+        System.out.println(
+                "Wrote " + out + ", for the exchange " + roster.exchange()
+                        + ". Send it to a member only once each of your nodes"
+                        + " says that it has caught up. From then on any member can enact the seat, and the others need your votes.");
     }
 
     static SigningKey readAuthority(Path file) {

@@ -207,7 +207,7 @@ final class CandidateNode {
                         "This node has fetched {} MiB, and {}",
                         candidate.bytesFetched() / Limits.MIB,
                         wasCaughtUp
-                                ? "has caught up. Its seat can be enacted."
+                                ? "has caught up. Once all your nodes have, run `tally roster accept`."
                                 : hasRoom ? "has not caught up." : "waits for room on its disk.");
             }
             Heard heard = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);

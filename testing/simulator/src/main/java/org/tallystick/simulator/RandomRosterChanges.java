@@ -186,7 +186,7 @@ public final class RandomRosterChanges {
         enact(nextSeat(), _ -> {});
     }
 
-    /** The seat is enacted once its candidates have caught up, or the members have lost patience. */
+    /** The seat is enacted once its candidates have caught up, or the newcomer has lost patience and accepts it all the same. */
     void addASeatForACandidate(long patienceMicros) {
         SeatChange change = nextSeat();
         BooleanSupplier isCaughtUp = exchange.startCandidates(change);
@@ -231,19 +231,25 @@ public final class RandomRosterChanges {
     /** The approvals are gathered off the log, which makes no difference to an enactment. */
     public void enact(SeatChange change, Consumer<SeatChange> whenEnacted) {
         SimulatedMembers founders = exchange.context().founders();
+        boolean isAccepted = change.member()
+                >= exchange.context().rosters().in(change.epoch() - 1).members().size();
         var motion = new Motion(0, dice.nextLong(), Long.MAX_VALUE >> 2, "", List.of(new ChangeSeat(change)));
         List<MotionVote> approvals = dice.shuffled(exchange.context().members()).stream()
                 .limit(exchange.context().quorum())
                 .map(member -> MotionVote.sign(
                         founders.roster().exchange(), keyring.authority(member), motion.digest(), member, true))
                 .toList();
+        var approved = new Enactment(motion, approvals);
+        Enactment enactment = isAccepted
+                ? approved.with(Enactment.acceptance(founders.roster().exchange(), founders.authority(change.member())))
+                : approved;
         List<Integer> homes = keyring.homes();
         int place = homes.contains(change.member()) ? homes.indexOf(change.member()) : change.member();
         int home = homes.get((place + dice.nextInt(1, homes.size())) % homes.size());
         var clerk = new AppProcess(exchange.context(), exchange.newApp(home, "clerk"), ClientOptions.DEFAULT);
         underWay++;
         clerk.use(client -> clerk.whenDone(
-                client.admin().enact(new Enactment(motion, approvals)),
+                client.admin().enact(enactment),
                 _ -> {
                     underWay--;
                     clerk.kill();

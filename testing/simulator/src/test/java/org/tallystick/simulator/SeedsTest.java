@@ -81,7 +81,11 @@ class SeedsTest {
     @Test
     void seatsThatAreAddedOrVacatedInAStormBreakNothing() {
         assertThat(coverageOf(6, Set.of(Variant.RESIZES)).seen(Milestone.class))
-                .contains(Milestone.SEAT_ADDED, Milestone.MEMBER_LEFT, Milestone.CANDIDATE_CAUGHT_UP, Milestone.PROGRESS_RESUMED);
+                .contains(
+                        Milestone.SEAT_ADDED,
+                        Milestone.MEMBER_LEFT,
+                        Milestone.CANDIDATE_CAUGHT_UP,
+                        Milestone.PROGRESS_RESUMED);
     }
 
     private static Coverage coverageOf(int seeds, Set<Variant> variants) {

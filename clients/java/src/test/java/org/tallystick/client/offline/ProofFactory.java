@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
@@ -383,12 +384,25 @@ final class ProofFactory {
 
     /** Certified, whatever it says, and without effect on this exchange. */
     EpochProof link(SeatChange change, long expiresAtMillis, int... approvers) {
+        return link(
+                change,
+                change.addsASeatTo(roster) ? authorities.get(change.member()) : null,
+                expiresAtMillis,
+                approvers);
+    }
+
+    /** @param acceptor signs for a new member */
+    EpochProof link(SeatChange change, @Nullable SigningKey acceptor, long expiresAtMillis, int... approvers) {
         var motion = new Motion(0, 7, expiresAtMillis, "Schl\u00fcsselwechsel", List.of(new ChangeSeat(change)));
         List<MotionVote> approvals = IntStream.of(approvers)
                 .mapToObj(member ->
                         MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true))
                 .toList();
-        byte[] record = new Enactment(motion, approvals).encode();
+        var enactment = new Enactment(motion, approvals);
+        byte[] record = (acceptor != null
+                        ? enactment.with(Enactment.acceptance(roster.exchange(), acceptor))
+                        : enactment)
+                .encode();
         Batch batch = batch(governance, slice(Catalog.GOVERNANCE_PARTITION, governance.nextOffset(), List.of(record)));
         return new EpochProof(change.epoch(), batch, certified(batch).certificate());
     }

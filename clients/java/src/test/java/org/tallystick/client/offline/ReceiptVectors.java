@@ -408,6 +408,16 @@ final class ReceiptVectors extends ProofVector.Maker {
                 with(byThree, null, List.of(five.link(sixth, expiry, 0, 1, 2))),
                 five.roster,
                 "approval of 4");
+        invalid(
+                "seat-not-accepted",
+                with(byThree, null, List.of(five.link(sixth, null, expiry, five.quorum()))),
+                five.roster,
+                "not accepted");
+        invalid(
+                "seat-accepted-by-a-founder",
+                with(byThree, null, List.of(five.link(sixth, five.authorities.get(0), expiry, five.quorum()))),
+                five.roster,
+                "not accepted");
         var bare = new SeatChange(2, 5, sixth.holder(), false, List.of());
         invalid(
                 "seat-without-a-node",

@@ -6,12 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.LevelRule;
@@ -33,6 +35,9 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
 
     static final int TYPE = 32;
 
+    /** Stands for the voter in an {@link #acceptance}. No seat has that number. */
+    private static final int NEWCOMER = Group.MAX_SIZE;
+
     public Enactment {
         approvals = List.copyOf(approvals);
         require(motion.changes().get(0) instanceof ChangeSeat, "the proposal does not change the roster");
@@ -48,6 +53,29 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                                 && approvers.contains(countedVote.voter().name()))
                         .map(Decision.CountedVote::vote)
                         .toList());
+    }
+
+    /**
+     * A future member's word that it is ready for its seat. It counts in the larger quorum from the enactment on, so without that a liar
+     * could enact while it is days behind, fall silent, and so halt the group (P8). An authority key gets only one seat, ever.
+     */
+    public static MotionVote acceptance(Digest exchange, SigningKey authority) {
+        return MotionVote.sign(exchange, authority, exchange, NEWCOMER, true);
+    }
+
+    public Enactment with(MotionVote acceptance) {
+        return new Enactment(
+                motion, Stream.concat(approvals.stream(), Stream.of(acceptance)).toList());
+    }
+
+    /** True if its last vote is the {@link #acceptance} of the change's holder. */
+    public boolean isAcceptedIn(Digest exchange) {
+        MotionVote last = approvals.isEmpty() ? null : approvals.get(approvals.size() - 1);
+        return last != null
+                && last.member() == NEWCOMER
+                && last.approves()
+                && last.motion().equals(exchange)
+                && last.isSignedBy(change().holder(), exchange);
     }
 
     public SeatChange change() {
@@ -154,23 +182,31 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         if (timeMillis > motion.expiresAtMillis()) {
             return "the proposal has expired";
         }
+        if (change().addsASeatTo(roster) && !isAcceptedIn(roster.exchange())) {
+            return "the new member has not accepted its seat";
+        }
         int quorum = roster.generation().quorum();
         return isApprovedIn(roster) ? null : "it takes the approval of " + quorum + " members' present authority keys";
     }
 
-    /** True if a quorum of the authorities of the epoch before its own have approved, and nothing else is listed. */
+    /** True if a quorum of the authorities of the epoch before its own have approved, a new member has accepted, and nothing else is listed. */
     public boolean isApprovedIn(Roster roster) {
         if (change().epoch() > roster.epoch() + 1) {
             return false;
         }
         List<Member> members = roster.seatHistory().membersIn(change().epoch() - 1);
+        boolean addsASeat = change().member() == members.size();
+        if (addsASeat && !isAcceptedIn(roster.exchange())) {
+            return false;
+        }
+        List<MotionVote> votes = approvals.subList(0, approvals.size() - (addsASeat ? 1 : 0));
         Digest digest = motion.digest();
-        return approvals.size()
+        return votes.size()
                         >= roster.seatHistory()
                                 .generationIn(change().epoch() - 1)
                                 .quorum()
-                && approvals.stream().map(MotionVote::member).distinct().count() == approvals.size()
-                && approvals.stream()
+                && votes.stream().map(MotionVote::member).distinct().count() == votes.size()
+                && votes.stream()
                         .allMatch(motionVote -> motionVote.approves()
                                 && motionVote.motion().equals(digest)
                                 && motionVote.isSignedByOneOf(members, roster.exchange()));

@@ -33,9 +33,11 @@ public record MotionVote(Digest motion, int member, boolean approves, Signature 
     }
 
     boolean isSignedByOneOf(List<Member> members, Digest exchange) {
-        return member < members.size()
-                && CHECKED.verifies(
-                        members.get(member).authority(), message(exchange, motion, member, approves), signature);
+        return member < members.size() && isSignedBy(members.get(member), exchange);
+    }
+
+    boolean isSignedBy(Member voter, Digest exchange) {
+        return CHECKED.verifies(voter.authority(), message(exchange, motion, member, approves), signature);
     }
 
     private static byte[] message(Digest exchange, Digest motion, int member, boolean approves) {

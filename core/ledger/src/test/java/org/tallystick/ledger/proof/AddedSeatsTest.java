@@ -12,6 +12,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
@@ -87,6 +88,21 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(enactment(five.seatHistory().amendments().get(0).change(), QUORUM)
                         .isApprovedIn(five))
                 .isTrue();
+    }
+
+    @Test
+    void nobodyEnactsASeatThatItsMemberHasNotAccepted() {
+        SeatChange fifth = newSeat(founding);
+        Enactment whole = enactment(fifth, List.of(0, 1, 2, 3));
+        var approved = new Enactment(whole.motion(), whole.approvals().subList(0, 4));
+        var byTwo = new Enactment(whole.motion(), whole.approvals().subList(2, 5));
+
+        assertThat(whole.objectionIn(founding, FormatLevel.FOURTH, 0)).isNull();
+        assertThat(approved.objectionIn(founding, FormatLevel.FOURTH, 0)).contains("not accepted");
+        assertThat(approved.with(Enactment.acceptance(founding.exchange(), authorities.get(0)))
+                        .objectionIn(founding, FormatLevel.FOURTH, 0))
+                .contains("not accepted");
+        assertThat(byTwo.objectionIn(founding, FormatLevel.FOURTH, 0)).contains("approval of 3");
     }
 
     @Test

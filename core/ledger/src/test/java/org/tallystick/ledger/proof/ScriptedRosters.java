@@ -3,7 +3,9 @@ package org.tallystick.ledger.proof;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.tallystick.ledger.crypto.Digest;
@@ -44,6 +46,9 @@ abstract class ScriptedRosters {
     final List<SigningKey> authorities = new ArrayList<>();
     final List<PrivateKeys> nodes = new ArrayList<>();
     final Roster founding = found();
+
+    /** By the epoch and holder of a new seat, the key that accepts it. */
+    final Map<String, SigningKey> newcomers = new HashMap<>();
 
     static void assertRefused(EpochProof link, Roster roster, String why) {
         assertThatThrownBy(() -> link.extend(roster))
@@ -102,6 +107,7 @@ abstract class ScriptedRosters {
         authorities.add(SigningKey.generate(random));
         nodes.add(PrivateKeys.generate(random));
         var holder = new Member("m" + seat, authorities.get(seat).verifyingKey());
+        newcomers.put(roster.epoch() + 1 + " " + holder, authorities.get(seat));
         return new SeatChange(
                 roster.epoch() + 1, seat, holder, false, List.of(new SeatChange.Node(0, entry(nodes.get(seat)))));
     }
@@ -117,12 +123,14 @@ abstract class ScriptedRosters {
 
     Enactment enactment(SeatChange change, List<Integer> approvers) {
         var motion = new Motion(0, 0, EXPIRY_MILLIS, "", List.of(new ChangeSeat(change)));
-        return new Enactment(
+        var approved = new Enactment(
                 motion,
                 approvers.stream()
                         .map(member -> MotionVote.sign(
                                 founding.exchange(), authorities.get(member), motion.digest(), member, true))
                         .toList());
+        SigningKey newcomer = newcomers.get(change.epoch() + " " + change.holder());
+        return newcomer == null ? approved : approved.with(Enactment.acceptance(founding.exchange(), newcomer));
     }
 
     EpochProof link(Roster roster, SeatChange change) {

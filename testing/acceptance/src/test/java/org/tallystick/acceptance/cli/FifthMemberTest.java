@@ -57,11 +57,22 @@ class FifthMemberTest {
                     .contains("Proposal 1", "the quorum\n- 3\n+ 4", "limit retained-bytes");
             exchange.as(1, "proposal approve 1").succeeded();
             exchange.as(2, "proposal approve 1").succeeded();
+            exchange.tally("roster enact 1").failedSaying("Nothing was done", "railway must accept its seat");
+            exchange.tally("keys authority --out stranger.key").succeeded();
+            for (String key : List.of("rail", "stranger")) {
+                exchange.tally("roster accept --roster founding.json --authority %1$s.key --out %1$s.accepted"
+                                .formatted(key))
+                        .succeeded();
+            }
+            exchange.tally("roster enact 1 --accepted stranger.accepted")
+                    .failedSaying("Nothing was done", "another key");
             exchange.nodes.node(3).kill();
-            exchange.tally("roster enact 1").failedSaying("Nothing was done", "group 0 would halt");
+            exchange.tally("roster enact 1 --accepted rail.accepted")
+                    .failedSaying("Nothing was done", "group 0 would halt");
             exchange.nodes.startAll();
             exchange.nodes.await(3, "a voter", status -> status.abstaining() == 0);
-            exchange.tally("roster enact 1 --timeout 120").succeeded();
+            exchange.tally("roster enact 1 --accepted rail.accepted --timeout 120")
+                    .succeeded();
 
             exchange.start("publish open --timeout 120").type(LINES).finish().succeeded();
             assertThat(exchange.tally("status").err()).contains("4 of 5 members can vote", "no further fault");

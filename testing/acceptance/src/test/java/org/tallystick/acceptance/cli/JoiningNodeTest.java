@@ -20,7 +20,8 @@ class JoiningNodeTest {
             describe(exchange, "railway");
             describe(exchange, "haulier");
             approve(exchange, "railway", 1, 3);
-            exchange.tally("roster enact 1 --timeout 120").succeeded();
+            exchange.tally("roster enact 1 --accepted railway.accepted --timeout 120")
+                    .succeeded();
             awaitAQuorumThatIsDone(exchange);
             exchange.tally("roster update latest.json").succeeded();
             Files.writeString(folder.resolve("haulier/node.json"), """
@@ -32,8 +33,9 @@ class JoiningNodeTest {
             try (TallyProcess node = exchange.startNode("haulier/node.json")) {
                 node.awaitOutput("no approved proposal gives this key a seat");
                 approve(exchange, "haulier", 2, 4);
-                node.awaitOutput("has caught up. Its seat can be enacted");
-                exchange.tally("roster enact 2 --timeout 120").succeeded();
+                node.awaitOutput("has caught up. Once all your nodes have");
+                exchange.tally("roster enact 2 --accepted haulier.accepted --timeout 120")
+                        .succeeded();
                 node.awaitOutput("This node is current");
 
                 // Four of six are a quorum, and the railway has never started.
@@ -61,6 +63,9 @@ class JoiningNodeTest {
         exchange.makeNodeKeys(name + "/node");
         exchange.tally("keys authority --out %s/authority.key".formatted(name)).succeeded();
         exchange.tally("roster member %1$s %1$s/node.pub --authority %1$s/authority.key --out %1$s.member"
+                        .formatted(name))
+                .succeeded();
+        exchange.tally("roster accept --roster founding.json --authority %1$s/authority.key --out %1$s.accepted"
                         .formatted(name))
                 .succeeded();
     }

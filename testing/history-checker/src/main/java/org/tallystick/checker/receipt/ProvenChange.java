@@ -28,6 +28,7 @@ record ProvenChange(
     private static final RosterKeys.Holder NOBODY = new RosterKeys.Holder("", new byte[0]);
 
     private static final int CHANGE_SEAT = 32;
+    private static final int NEWCOMER = 31;
     private static final int MOTION_VOTE = 4;
     private static final long FIRST_VIEW_AFTER_A_RECOVERY = 1L << 40;
 
@@ -73,7 +74,13 @@ record ProvenChange(
         for (int nodes = vacates ? 0 : enactment.u32(); nodes > 0; nodes--) {
             nodeKeys.put(enactment.u16(), enactment.signingKeyOfNode());
         }
-        checkApprovals(enactment, WireOutput.hash(10, enactment.since(motionStart)), roster, signatures);
+        byte[] motion = WireOutput.hash(10, enactment.since(motionStart));
+        checkApprovals(enactment, enactment.u32() - (addsASeat ? 1 : 0), motion, roster, signatures);
+        if (addsASeat) {
+            require(readVoter(enactment, roster.exchange()) == NEWCOMER, "a new member has not accepted its seat");
+            checkVote(enactment, roster.exchange(), NEWCOMER, holder, roster, signatures);
+        }
+        require(enactment.remaining() == 0, "bytes are left over in an enactment");
         boolean followsARecovery = certificate.view() >= FIRST_VIEW_AFTER_A_RECOVERY;
         return new ProvenChange(
                 epoch, header.level(), member, holder, keepsCredentials, nodeKeys, header.height(), followsARecovery);
@@ -100,25 +107,38 @@ record ProvenChange(
         return record;
     }
 
-    private static void checkApprovals(WireInput in, byte[] motion, RosterKeys roster, SignatureChecker signatures)
+    private static void checkApprovals(
+            WireInput in, int count, byte[] motion, RosterKeys roster, SignatureChecker signatures)
             throws InvalidReceiptException {
         var approvers = new HashSet<Integer>();
-        for (int approvals = in.u32(); approvals > 0; approvals--) {
-            require(in.u8() == MOTION_VOTE && Arrays.equals(in.hash(), motion), "an approval is for something else");
-            int member = in.u8();
-            require(
-                    roster.members().contains(member) && in.bool() && approvers.add(member),
-                    "an approval does not count");
-            byte[] vote = WireOutput.signedFor("vote", roster.exchange())
-                    .raw(motion)
-                    .u8(member)
-                    .u8(1)
-                    .bytes();
-            require(
-                    signatures.verify(roster.holder(member, roster.epoch()).authority(), vote, in.signature()),
-                    "an approval's signature is wrong");
+        for (int left = count; left > 0; left--) {
+            int member = readVoter(in, motion);
+            require(roster.members().contains(member) && approvers.add(member), "an approval does not count");
+            checkVote(in, motion, member, roster.holder(member, roster.epoch()), roster, signatures);
         }
         require(approvers.size() >= RosterKeys.quorum(roster.members().size()), "too few members approved a change");
-        require(in.remaining() == 0, "bytes are left over in an enactment");
+    }
+
+    private static int readVoter(WireInput in, byte[] subject) throws InvalidReceiptException {
+        require(in.u8() == MOTION_VOTE && Arrays.equals(in.hash(), subject), "an approval is for something else");
+        int member = in.u8();
+        require(in.bool(), "an approval does not count");
+        return member;
+    }
+
+    private static void checkVote(
+            WireInput in,
+            byte[] subject,
+            int member,
+            RosterKeys.Holder voter,
+            RosterKeys roster,
+            SignatureChecker signatures)
+            throws InvalidReceiptException {
+        byte[] vote = WireOutput.signedFor("vote", roster.exchange())
+                .raw(subject)
+                .u8(member)
+                .u8(1)
+                .bytes();
+        require(signatures.verify(voter.authority(), vote, in.signature()), "an approval's signature is wrong");
     }
 }
