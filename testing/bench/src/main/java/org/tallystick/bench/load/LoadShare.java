@@ -2,7 +2,9 @@ package org.tallystick.bench.load;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.bench.broker.BenchClients.Identity;
 import org.tallystick.bench.folder.Cohort;
@@ -13,7 +15,9 @@ import org.tallystick.bench.workload.Workload;
 
 /** The clients of one load process. */
 record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
-    /** Publishers are dealt out busiest first, so that a cohort's processes get about the same number and load. */
+    private static final int CROWD = 20;
+
+    /** Clients are dealt out busiest first, so that a cohort's processes get about the same number and load. */
     static LoadShare of(RunLayout layout, List<Cohort> cohorts, int process) {
         int hand = process;
         for (Cohort cohort : cohorts) {
@@ -23,10 +27,10 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
                         .sorted(Comparator.comparingDouble(PublisherPlan::peakRate)
                                 .reversed())
                         .toList();
-                // A backlog keeps a thread busy. In their own order, all copies of the busiest topic could meet on one.
+                // In their own order, all copies of the busiest topic could meet in one process, or on one thread.
                 List<SubscriberPlan> subscribers = layout.subscribers().stream()
                         .filter(cohort::holds)
-                        .sorted(Comparator.comparingDouble(each -> each.isLive() ? 0 : -layout.expectedMessages(each)))
+                        .sorted(Comparator.comparingDouble(each -> -layout.expectedMessages(each)))
                         .toList();
                 return new LoadShare(
                         deal(busiestFirst, PublisherPlan::identity, hand, cohort.processes()),
@@ -53,6 +57,18 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
                 .filter(index -> index % hands == hand)
                 .mapToObj(all::get)
                 .toList();
+    }
+
+    /**
+     * The live subscribers that get more than half of a thread's even share of this process's deliveries, if they would share that thread
+     * with a crowd. It takes its clients in rounds, and in a round a connection brings only what its socket holds.
+     */
+    Set<SubscriberPlan> tooBusyToShare(RunLayout layout, int threads) {
+        double share =
+                subscribers.stream().mapToDouble(layout::expectedMessages).sum() / threads;
+        return subscribers.stream()
+                .filter(each -> size() > CROWD * threads && each.isLive() && layout.expectedMessages(each) > share / 2)
+                .collect(Collectors.toSet());
     }
 
     int size() {
