@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Governance;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -29,9 +30,13 @@ import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.evidence.EvidenceStore;
 import org.tallystick.node.local.LaunchOptions;
@@ -42,9 +47,11 @@ import org.tallystick.node.local.LocalNode;
 final class DemoScript implements AutoCloseable {
     private static final int CUSTOMS = 0;
     private static final int NORTH_PORT = 1;
+    private static final int SOUTH_PORT = 2;
     private static final int SHIPPING_LINE = 3;
     static final int FIRST_BANK = 4;
     private static final int SECOND_BANK = 5;
+    private static final int INSURER = 6;
 
     private static final String TOPIC = "customs.releases";
     private static final String PAYMENTS = "duty-payments";
@@ -54,6 +61,7 @@ final class DemoScript implements AutoCloseable {
     private static final String REFUND = "Refund 48,200 EUR to account 7731";
     private static final String FORGERY = "Release container MSKU-6666";
     private static final String SECOND_RELEASE = "Release container TGHU-0815";
+    private static final String THIRD_RELEASE = "Release container HLXU-2207";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration WAIT_FOR_REFUSAL = Duration.ofSeconds(3);
 
@@ -103,6 +111,7 @@ final class DemoScript implements AutoCloseable {
         publish(desk, SECOND_RELEASE);
         read(SECOND_BANK, MemberListener.NONE, RELEASE, SECOND_RELEASE);
 
+        voteOutFirstBank(desk);
         loseTheQuorum();
 
         System.out.printf(
@@ -220,19 +229,37 @@ final class DemoScript implements AutoCloseable {
         }
     }
 
+    private void voteOutFirstBank(Publisher desk) {
+        heading("The five that still run vote first-bank out. Of six members, four are enough to agree.");
+        Governance governance = customs.governance();
+        var leave = new ChangeSeat(SeatChange.leaving(roster.epoch() + 1, FIRST_BANK));
+        Decision decision = governance
+                .propose(exchange.folder().authority(CUSTOMS), "It has lied", leave)
+                .join();
+        for (int member : List.of(SOUTH_PORT, SHIPPING_LINE, SECOND_BANK, INSURER)) {
+            decision = governance
+                    .vote(exchange.folder().authority(member), decision.motion().digest(), true)
+                    .join();
+        }
+        Roster smaller = governance.enact(Enactment.of(decision, roster)).join();
+        say("The members are now " + String.join(", ", smaller.presentNames()) + ".");
+        kill(SOUTH_PORT);
+        publish(desk, THIRD_RELEASE);
+    }
+
     private void loseTheQuorum() {
-        heading("A third member is killed. Four are too few to agree, so publishes are refused. Reads still work.");
+        heading("One more is killed. Three are too few to agree, so publishes are refused. Reads still work.");
         kill(SHIPPING_LINE);
         exchange.await(CUSTOMS, "cut off", status -> status.standing() == Standing.CUT_OFF);
         exchange.await(SECOND_BANK, "cut off", status -> status.standing() == Standing.CUT_OFF);
         Publisher impatient = customs.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(WAIT_FOR_REFUSAL));
         try {
             publish(impatient, "Release container CSQU-3054");
-            expect(false, "a message was acknowledged by four members");
+            expect(false, "a message was acknowledged by three members");
         } catch (CompletionException e) {
             say("Customs gets no acknowledgement: " + Tally.unwrap(e).getMessage());
         }
-        List<Message> messages = read(SECOND_BANK, MemberListener.NONE, RELEASE, SECOND_RELEASE);
+        List<Message> messages = read(SECOND_BANK, MemberListener.NONE, RELEASE, SECOND_RELEASE, THIRD_RELEASE);
         expect(messages.stream().allMatch(Message::possiblyStale), "reads are not marked as possibly stale");
         say("They are marked as possibly stale, as the node cannot rule out newer ones.");
     }

@@ -113,6 +113,8 @@ class DevAndDemoTest {
                             "It verifies offline: first-bank",
                             "kill -9",
                             "acknowledged at offset 1",
+                            "vote first-bank out",
+                            "acknowledged at offset 2",
                             "no acknowledgement",
                             "possibly stale");
             assertThat(nodes).hasSize(7).noneMatch(ProcessHandle::isAlive);
