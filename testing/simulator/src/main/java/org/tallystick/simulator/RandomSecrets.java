@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class RandomSecrets {
     private int readersListed;
     private int messages;
     private int revocations;
+    private Set<Integer> lastReaders = Set.of();
 
     RandomSecrets(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -56,9 +58,9 @@ final class RandomSecrets {
         dice = world.dice();
         founders = exchange.context().founders();
         audit = exchange.context().checker().apps().secrets();
-        owner = dice.nextInt(founders.size());
+        owner = exchange.context().anyHome();
         audit.expectKeysOf(founders.roster().exchange(), founders.authority(owner));
-        lastingReader = dice.nextInt(founders.size());
+        lastingReader = exchange.context().anyHome();
         for (int home : List.of(owner, lastingReader)) {
             publishers.add(exchange.publisherAt(home, true));
         }
@@ -134,6 +136,13 @@ final class RandomSecrets {
                 owner, exchange.context().checker().placedTopic(TOPIC).orElseThrow());
     }
 
+    /** Publishers seal nothing under a key that a former member has, so the guide has the owner give the topic another. */
+    void onLeft(int member) {
+        if (lastReaders.contains(member)) {
+            restateReaders();
+        }
+    }
+
     private void restateReaders() {
         world.after(World.SECOND, () -> {
             if (isSettled()) {
@@ -186,18 +195,28 @@ final class RandomSecrets {
 
     /** How many a bare quorum leaves out. That is f among 3f + 1, and may be one more among other numbers. */
     private int mostAway() {
-        return Math.min(exchange.context().size() - exchange.context().quorum(), founders.size() - 1);
+        return Math.min(exchange.context().members().size() - exchange.context().quorum(), homes().size() - 1);
     }
 
     /** In the storm they may all be down, or lie. */
     private AppSet drawReaders() {
         var readers = new LinkedHashSet<>(List.of(owner, lastingReader));
-        readers.addAll(dice.someOf(founders.members(), dice.oneOf(List.of(0.0, 0.5))));
+        readers.addAll(dice.someOf(homes(), dice.oneOf(List.of(0.0, 0.5))));
         while (needsEnoughReaders && readers.size() <= mostAway()) {
-            readers.add(dice.nextInt(founders.size()));
+            readers.add(exchange.context().anyHome());
         }
         readersListed = readers.size();
+        founders.members().stream()
+                .filter(member -> !homes().contains(member)
+                        && exchange.context().checker().honestMembers().isStaying(member))
+                .filter(_ -> dice.nextBoolean())
+                .forEach(readers::add);
+        lastReaders = readers;
         return AppSet.of(readers.stream().map(founders.roster()::memberName).toList());
+    }
+
+    private List<Integer> homes() {
+        return exchange.context().keyring().homes();
     }
 
     private <T> void asTheOwner(Function<EncryptionEngine, CompletableFuture<T>> command, Consumer<T> then) {
