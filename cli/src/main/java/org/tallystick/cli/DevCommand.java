@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -145,7 +144,7 @@ final class DevCommand implements Callable<Integer> {
 
     private void start(LocalExchange exchange, ConsolePort console) throws IOException {
         ExchangeFolder folder = exchange.folder();
-        System.err.println("Starting " + folder.nodeCount() + " nodes.");
+        System.err.println("Starting " + exchange.nodes().size() + " nodes.");
         try {
             exchange.startAll();
         } catch (IllegalStateException e) {
@@ -166,8 +165,8 @@ final class DevCommand implements Callable<Integer> {
         System.err.println("The console is at http://127.0.0.1:" + console.port() + "/"
                 + (console.port() == CONSOLE_PORT ? "" : ", because port " + CONSOLE_PORT + " is taken."));
         warnOfForgottenVotes(exchange);
-        System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
-                + folder.profileFile());
+        System.out.println("ready: " + folder.presentMembers().count()
+                + " members. In another terminal: export TALLY_PROFILE=" + folder.profileFile());
     }
 
     /** What each member would do with `tally keys announce` and `tally keys secret`. An exchange that cannot log them is still worth starting. */
@@ -175,7 +174,7 @@ final class DevCommand implements Callable<Integer> {
         Roster roster = folder.roster();
         try (TallyClient client = TallyClient.connect(folder.profileFile(), ClientOptions.DEFAULT)) {
             folder.supplySecrets();
-            IntStream.range(0, folder.size())
+            folder.presentMembers()
                     .mapToObj(member -> client.governance()
                             .announce(MemberSecret.announcement(
                                     roster.exchange(), roster.memberName(member), List.of(folder.authority(member)))))
@@ -189,12 +188,12 @@ final class DevCommand implements Callable<Integer> {
 
     /** Nodes whose data folders were restored or emptied become current, even if too few are left to vote. */
     private static void warnOfForgottenVotes(LocalExchange exchange) {
-        for (int node = 0; node < exchange.nodes().size(); node++) {
-            if (exchange.status(node, false)
+        for (LocalNode node : exchange.nodes()) {
+            if (exchange.status(exchange.folder().nodeNumber(node.member(), node.group()), false)
                     .filter(status -> status.abstaining() > 0)
                     .isPresent()) {
-                System.err.println(exchange.node(node).name()
-                        + " does not vote yet. `tally status` says whether publishing works without it.");
+                System.err.println(
+                        node.name() + " does not vote yet. `tally status` says whether publishing works without it.");
             }
         }
     }
@@ -218,7 +217,7 @@ final class DevCommand implements Callable<Integer> {
         while (true) {
             Thread.sleep(WATCH_INTERVAL);
             for (int i = 0; i < reported.length; i++) {
-                LocalNode node = exchange.node(i);
+                LocalNode node = exchange.nodes().get(i);
                 List<String> exits = node.unexpectedExits();
                 if (!isStopping && exits.size() > reported[i]) {
                     reported[i] = exits.size();

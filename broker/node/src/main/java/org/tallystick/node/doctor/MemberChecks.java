@@ -47,7 +47,7 @@ final class MemberChecks {
         try (var probe = new StatusProbe(profile.withRoster(seat.roster()))) {
             CompletableFuture<NodeStatus> own = probe.ask(seat.member(), seat.groupId(), false, PATIENCE);
             Map<String, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
-            for (int member = 0; member < seat.size(); member++) {
+            for (int member : seat.seats().toArray()) {
                 if (member != seat.member()) {
                     answers.put(seat.roster().memberName(member), ask(probe, member, seat.groupId()));
                 }

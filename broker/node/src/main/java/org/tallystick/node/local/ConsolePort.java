@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
@@ -42,7 +41,7 @@ public final class ConsolePort implements AutoCloseable {
 
     /** Listens on 127.0.0.1, at a free port if the one wanted is taken. */
     public static ConsolePort open(ExchangeFolder folder, int wantedPort) throws IOException {
-        List<Address> nodes = IntStream.range(0, folder.size())
+        List<Address> nodes = folder.presentMembers()
                 .mapToObj(member -> NodeConfig.read(folder.configFile(member)))
                 .filter(config -> config.console() != ConsoleAccess.OFF)
                 .flatMap(config -> Stream.ofNullable(config.httpListen()))

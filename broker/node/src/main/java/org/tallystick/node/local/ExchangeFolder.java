@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.NodeSecrets;
@@ -63,6 +64,11 @@ public final class ExchangeFolder {
     /** How many members have their files here. One that has joined since the founding may run elsewhere. */
     public int size() {
         return size;
+    }
+
+    /** The seats of those that have not left. */
+    public IntStream presentMembers() {
+        return roster.seats().filter(seat -> seat < size);
     }
 
     /** Nodes are numbered group by group, so in group 0 a node's number is its member's. */

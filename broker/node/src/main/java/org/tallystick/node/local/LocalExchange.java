@@ -50,7 +50,10 @@ public final class LocalExchange implements AutoCloseable {
             int first = folder.nodeNumber(member, groups.getFirst());
             byNumber.add(first < number ? byNumber.get(first) : new LocalNode(folder, member, groups, launch));
         }
-        nodes = byNumber.stream().distinct().toList();
+        nodes = byNumber.stream()
+                .filter(node -> folder.roster().hasSeat(node.member()))
+                .distinct()
+                .toList();
         probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
     }
 
@@ -84,6 +87,7 @@ public final class LocalExchange implements AutoCloseable {
         return byNumber.get(number);
     }
 
+    /** Without those of members that have left. */
     public List<LocalNode> nodes() {
         return nodes;
     }
@@ -91,7 +95,9 @@ public final class LocalExchange implements AutoCloseable {
     /** Starts those that are not running, and returns once every member is current. */
     public void startAll() {
         nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
-        IntStream.range(0, byNumber.size()).forEach(this::awaitCurrent);
+        IntStream.range(0, byNumber.size())
+                .filter(number -> nodes.contains(node(number)))
+                .forEach(this::awaitCurrent);
     }
 
     /** kill -9 of all at the same moment. */

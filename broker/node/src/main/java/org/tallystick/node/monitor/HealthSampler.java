@@ -44,6 +44,7 @@ public final class HealthSampler {
             long partitionsOnALostBranch) {}
 
     private final int self;
+    private final int seats;
     private final int members;
     private final int quorum;
     private final ReplicaInbox inbox;
@@ -65,7 +66,8 @@ public final class HealthSampler {
         this.isLeaving = isLeaving;
         this.meters = meters;
         self = seat.member();
-        members = seat.size();
+        seats = seat.size();
+        members = seat.generation().size();
         quorum = seat.quorum();
         var starting = new ReplicaStatus(
                 Standing.CATCHING_UP,
@@ -75,17 +77,17 @@ public final class HealthSampler {
                 0,
                 0,
                 0,
-                Collections.nCopies(members, false),
-                Collections.nCopies(members, 0),
-                Collections.nCopies(members, false),
+                Collections.nCopies(seats, false),
+                Collections.nCopies(seats, 0),
+                Collections.nCopies(seats, false),
                 false,
-                Collections.nCopies(members, false),
+                Collections.nCopies(seats, false),
                 false,
                 0);
         last = new Sample(
                 System.nanoTime(),
                 starting,
-                Collections.nCopies(members, new MemberConduct(false, 0)),
+                Collections.nCopies(seats, new MemberConduct(false, 0)),
                 new LeaderGauges(0, 0, 0, 0),
                 0,
                 0,
@@ -110,7 +112,7 @@ public final class HealthSampler {
                 .register(meters);
         TimeGauge.builder("disk.flush-waiting", flushWaitingMicros::getAsLong, TimeUnit.MICROSECONDS)
                 .register(meters);
-        for (int member = 0; member < members; member++) {
+        for (int member = 0; member < seats; member++) {
             int peer = member;
             Gauge.builder("peers.shunned", () -> last.conduct.get(peer).isShunned() ? 1 : 0)
                     .tags(Meters.about(peer))
@@ -262,7 +264,7 @@ public final class HealthSampler {
     private void look(Replica replica) {
         replica.setDiskHung(flushWaitingMicros.getAsLong() >= GroupHealth.HUNG_SYNC_MICROS);
         List<MemberConduct> conduct =
-                IntStream.range(0, members).mapToObj(replica.gauges()::conduct).toList();
+                IntStream.range(0, seats).mapToObj(replica.gauges()::conduct).toList();
         recoverySigners = replica.gauges().recoverySigners();
         enactedRecovery = replica.enactedRecovery();
         keep(new Sample(

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -18,8 +19,11 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.Meters;
@@ -73,9 +77,16 @@ public final class Metrics {
 
     private static PrometheusMeterRegistry configure(PrometheusMeterRegistry registry, Seat seat) {
         var names = new MetricNames();
+        Set<Tag> ofVacantSeats = IntStream.range(0, seat.size())
+                .filter(seat.roster()::hasLeft)
+                .boxed()
+                .flatMap(vacant -> Meters.about(vacant).stream())
+                .collect(Collectors.toSet());
         registry.config()
                 .commonTags("member", seat.roster().memberName(seat.member()), "group", "" + seat.groupId())
                 .namingConvention(names)
+                // A vacant seat would be a peer that is down for ever.
+                .meterFilter(MeterFilter.deny(id -> id.getTags().stream().anyMatch(ofVacantSeats::contains)))
                 .meterFilter(new MeterFilter() {
                     @Override
                     public Meter.Id map(Meter.Id id) {

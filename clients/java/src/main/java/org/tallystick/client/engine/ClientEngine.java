@@ -84,6 +84,7 @@ public final class ClientEngine {
         this.onlyMember = members.isHomeOnly() ? members.home() : null;
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
+        trusted.refresh();
         this.routes = new Routes(scheduler, trusted, network, options, identity);
         this.topics = new TopicDirectory(scheduler, trusted, app, routes, new KeyHolder(identity));
         this.signer = new SliceSigner(identity, trusted);

@@ -140,6 +140,7 @@ public final class Link implements Network.Receiver {
         this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
+        trusted.refresh();
         if (trusted.roster().hasLeft(member)) {
             this.connection = null;
             scheduler.later(this::failIfItsMemberHasLeft);
