@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,24 @@ class LoadShareTest {
                     .filteredOn(each -> full.expectedMessages(each) == largest)
                     .hasSize(process < 4 ? 1 : 0);
         }
+    }
+
+    @Test
+    void atThePeakTheFewBusiestSubscribersHaveThreadsOfTheirOwn() throws IOException {
+        var peak = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/peak.yaml"))));
+        var apart = new ArrayList<SubscriberPlan>();
+        for (int process = 0; process < 21; process++) {
+            apart.addAll(
+                    LoadShare.of(peak, List.of(Cohort.everyone(21)), process).tooBusyToShare(peak, 4));
+        }
+
+        assertThat(apart)
+                .hasSizeLessThan(42)
+                .containsAll(peak.subscribers().stream()
+                        .sorted(Comparator.comparingDouble(peak::expectedMessages)
+                                .reversed())
+                        .limit(8)
+                        .toList());
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.BenchPublisher;
@@ -19,6 +20,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.governance.Access;
@@ -51,6 +53,7 @@ final class TallystickClients implements BenchClients {
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
+    private final List<TallyClient> apart = new ArrayList<>();
     private final ReceiptOpener opener = new ReceiptOpener();
     private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
@@ -67,7 +70,12 @@ final class TallystickClients implements BenchClients {
     }
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
-        return runtime.connect(
+        return connect(runtime::connect, identity, chosen);
+    }
+
+    private TallyClient connect(
+            BiFunction<ClientProfile, ClientOptions, TallyClient> connector, Identity identity, ClientOptions chosen) {
+        return connector.apply(
                 exchange.issue(identity.home(), identity.name()).withMirrors(mirrors),
                 chosen.withListener(moves.of(identity.name())));
     }
@@ -214,7 +222,19 @@ final class TallystickClients implements BenchClients {
     @Override
     public CompletableFuture<BenchSubscriber> subscriber(
             Identity identity, int from, int to, BenchSubscriber.Listener listener) {
-        var subscriber = new TallystickSubscriber(connect(identity, clientOptions), partitionNumbers, listener);
+        return read(connect(identity, clientOptions), from, to, listener);
+    }
+
+    @Override
+    public CompletableFuture<BenchSubscriber> subscriberApart(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
+        apart.add(connect(TallyClient::connect, identity, clientOptions));
+        return read(apart.getLast(), from, to, listener);
+    }
+
+    private CompletableFuture<BenchSubscriber> read(
+            TallyClient client, int from, int to, BenchSubscriber.Listener listener) {
+        var subscriber = new TallystickSubscriber(client, partitionNumbers, listener);
         return subscriber.read(IntStream.range(from, to)).thenApply(_ -> subscriber);
     }
 
@@ -238,6 +258,7 @@ final class TallystickClients implements BenchClients {
 
     @Override
     public void close() {
+        apart.forEach(TallyClient::close);
         runtime.close();
     }
 }
