@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -73,11 +74,32 @@ final class RosterChangeCommands {
                 } else if (!overlaps && client.roster().epoch() < change.epoch()) {
                     RosterProgress.ask(client).requireComplete();
                 }
+                // The change may void this client's credential, so it asks first.
+                List<String> keyless = change.vacates() ? topicsAwaitingKeysAfter(change, client) : List.of();
                 awaitEpoch(client, enactment);
                 System.out.println("Epoch " + change.epoch() + " has begun, with " + newsOf(change, client.roster())
                         + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"
                         + " and `tally roster status` shows when the change is complete.");
+                if (!keyless.isEmpty()) {
+                    System.out.println("Publishing to these encrypted topics waits until their owners have run"
+                            + " `tally topic readers` without the leaver: " + String.join(", ", keyless) + ".");
+                }
             }
+        }
+
+        private static List<String> topicsAwaitingKeysAfter(SeatChange leave, TallyClient client) {
+            return client.governance()
+                    .read(catalog -> {
+                        String leaver = catalog.roster().lastNameOf(leave.member());
+                        return catalog.keys().topicsWithAKeyAt(leaver).stream()
+                                .filter(name -> !catalog.topic(name)
+                                        .orElseThrow()
+                                        .creator()
+                                        .equals(leaver))
+                                .toList();
+                    })
+                    .join()
+                    .value();
         }
 
         private static String newsOf(SeatChange change, Roster roster) {

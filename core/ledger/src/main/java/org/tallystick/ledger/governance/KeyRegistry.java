@@ -149,7 +149,7 @@ public final class KeyRegistry {
     }
 
     /** The names of the encrypted topics whose last grant is wrapped for the member, in order. */
-    List<String> topicsWithAKeyAt(String member) {
+    public List<String> topicsWithAKeyAt(String member) {
         return entries.values().stream()
                 .filter(entry -> !entry.grants.isEmpty()
                         && entry.grants
