@@ -402,6 +402,7 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "credential");
 
         SeatChange sixth = five.newSeat();
+        EpochProof fifth = EpochProof.chainOf(five.roster).get(0);
         long expiry = ProofFactory.TIME_MILLIS + 1000;
         invalid(
                 "seat-approved-by-the-old-quorum",
@@ -410,12 +411,12 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "approval of 4");
         invalid(
                 "seat-not-accepted",
-                with(byThree, null, List.of(five.link(sixth, null, expiry, five.quorum()))),
+                with(byThree, null, List.of(fifth, five.link(sixth, null, expiry, five.quorum()))),
                 five.roster,
                 "not accepted");
         invalid(
                 "seat-accepted-by-a-founder",
-                with(byThree, null, List.of(five.link(sixth, five.authorities.get(0), expiry, five.quorum()))),
+                with(byThree, null, List.of(fifth, five.link(sixth, five.authorities.get(0), expiry, five.quorum()))),
                 five.roster,
                 "not accepted");
         var bare = new SeatChange(2, 5, sixth.holder(), false, List.of());

@@ -70,7 +70,12 @@ class VectorsTest {
             ProofVector proofVector = entry.getValue();
             Path file = folder.resolve(entry.getKey());
             String roster = "roster-" + proofVector.roster().name() + "-"
-                    + proofVector.roster().epoch() + ".json";
+                    + proofVector.roster().epoch()
+                    + (proofVector.roster().generation().size()
+                                    < proofVector.roster().members().size()
+                            ? "-shrunk"
+                            : "")
+                    + ".json";
             Files.createDirectories(file.getParent());
             Files.write(file, proofVector.bytes());
             if (!Files.exists(folder.resolve(roster)) || folder.equals(COMMITTED)) {

@@ -69,11 +69,17 @@ class ProvenChangeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"seat-not-accepted, too few members approved", "seat-accepted-by-a-founder, signature is wrong"})
+    void aSeatNeedsItsMembersAcceptance(String name, String why) {
+        assertThatThrownBy(() -> verifierOf("four-0").verify(receipt(name))).hasMessageContaining(why);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "three-of-five, too few members attested",
-        "new-batch-in-a-smaller-view, another number of members",
-        "view-of-more-members, another number of members",
-        "quorum-from-before-the-charter, another number of members",
+        "new-batch-in-a-smaller-view, of other members",
+        "view-of-more-members, of other members",
+        "quorum-from-before-the-charter, of other members",
         "newcomer-in-a-smaller-view, a signer is not in the roster",
         "publisher-before-its-seat, member is not in the roster"
     })
