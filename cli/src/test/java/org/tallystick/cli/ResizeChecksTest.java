@@ -120,6 +120,17 @@ class ResizeChecksTest {
         assertThat(borneAfterALeave(8, 7)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
     }
 
+    @Test
+    void aNewSeatIsNoRetiredKeyInTheWarningAtAChangeOfKeys() {
+        Roster six = progress(6, 0, 0, Map.of()).roster();
+        SeatChange first = seat(3, 0, six.members().get(0));
+        SeatChange second = seat(4, 1, six.members().get(1));
+
+        assertThat(WeakenedFiles.warningFor(six, first)).isEmpty();
+        assertThat(WeakenedFiles.warningFor(six.supposing(first), second).orElseThrow())
+                .contains("member-0, member-1 will all have retired a key since epoch 0.", "before epoch 1 ");
+    }
+
     /** The last of so many members has left. */
     private String borneAfterALeave(int members, int unfinished) {
         RosterProgress before = progress(members, 0, unfinished, Map.of(AWAITING, 1L), members - 3);

@@ -254,7 +254,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         QuorumProof withLeavers = seven.votes(Phase.ATTEST, seven.view, old, 1, 2, 3, 4, 5);
         byte[] before = with(seven, old, withLeavers);
         valid("former-member", before, six.roster, "'member':'north-port'");
-        valid("two-signers-stay", before, grownTo(7).without(1, 2, 3).roster, "'conclusive':true");
+        valid("two-signers-stay", with(grownTo(7).without(1, 2, 3), old, withLeavers), founders, "'conclusive':true");
         ProofFactory ten = grownTo(10).without(1, 2, 3, 4, 9, 8);
         valid("one-signer-stays", before, ten.roster, "'conclusive':false");
         valid(

@@ -62,7 +62,9 @@ class ProvenChangeTest {
         "fifth-member, joiner-4",
         "old-batch-in-a-larger-view, customs",
         "newcomer-in-an-added-group, customs",
-        "group-chartered-by-five, customs"
+        "group-chartered-by-five, customs",
+        "four-of-the-remaining-six, customs",
+        "group-chartered-beside-a-vacant-seat, customs"
     })
     void aReceiptOfAGrownExchangeIsProvenFromItsFourFounders(String name, String member) throws Exception {
         assertThat(verifierOf("four-0").verify(receipt(name)).member()).isEqualTo(member);
@@ -71,10 +73,16 @@ class ProvenChangeTest {
     @ParameterizedTest
     @CsvSource({
         "three-of-five, too few members attested",
-        "new-batch-in-a-smaller-view, another number of members",
-        "view-of-more-members, another number of members",
-        "quorum-from-before-the-charter, another number of members",
+        "new-batch-in-a-smaller-view, of other members",
+        "view-of-more-members, of other members",
+        "quorum-from-before-the-charter, of other members",
         "newcomer-in-a-smaller-view, a signer is not in the roster",
+        "leaver-in-a-later-view, a signer is not in the roster",
+        "smaller-quorum-in-an-earlier-view, too few members attested",
+        "new-batch-by-the-earlier-members, of other members",
+        "founders-view-in-a-group-of-their-size, of other members",
+        "publisher-that-has-left, member is not in the roster",
+        "three-members-left, fewer than four",
         "publisher-before-its-seat, member is not in the roster"
     })
     void aReceiptIsJudgedByTheMembersOfItsOwnView(String name, String why) {
