@@ -129,7 +129,7 @@ final class RandomColdHistory {
     /** Returns what waits until each honest node has mended its store unasked. All groups are watched side by side. */
     Runnable watch() {
         List<SimulatedMachine> honest =
-                machines.stream().filter(SimulatedMachine::isHonest).toList();
+                machines.stream().filter(group.honest()::contains).toList();
         List<Supplier<Optional<String>>> mending =
                 honest.stream().map(SimulatedMachine::watchColdHistory).toList();
         mending.forEach(watch -> {
