@@ -47,6 +47,7 @@ Read these first.
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
+| [a-list-of-sources](a-list-of-sources.md) | A recovery reads old data folders by itself, so operators swap none. | Holds |
 | [proving-a-recovery](proving-a-recovery.md) | Nodes and clients follow a recovery only on the signatures of a quorum of authorities, more than f of them with keys in use. | Amended by [KB-7](bugs/bug-kb-7.md) and [KB-19](bugs/bug-kb-19.md) |
 | [checkpoints-and-trimming](checkpoints-and-trimming.md) | A checkpoint is a batch of its own, and a function of the chain. | Amended by [deciding-together](deciding-together.md), [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
 | [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Amended by [cheaper-tags](cheaper-tags.md) |
@@ -153,6 +154,7 @@ Read these first.
 | Page | What it records | State |
 |---|---|---|
 | [one-way-to-resume](one-way-to-resume.md) | Resuming is a write, and a save replaces only the position that its reader resumed from. | Amends [positions-that-last](positions-that-last.md) |
+| [rooms-and-one-table](rooms-and-one-table.md) | The gateway asks for habits, one table says where any reader goes on, and stored facts have names. | Holds |
 | [offsets-that-jump](offsets-that-jump.md) | Kafka's offsets name their recovery, so none is used twice. | Amends [facts-beside-an-offset](facts-beside-an-offset.md) |
 | [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Replaced by [naming-the-reading-connection](naming-the-reading-connection.md) |
 | [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](checks/testing-starts-and-leases.md) |
@@ -233,6 +235,7 @@ Read these first.
 | [the-hot-path-against-its-targets](the-hot-path-against-its-targets.md) | Every target of the rebuilt hot path, and for each miss its profile, its roofline and the designs that were tried. | Holds |
 | [old-controls-and-new](old-controls-and-new.md) | What real machines said of the rebuilt controls. Most targets are still missed there. | Holds |
 | [the-final-runs](the-final-runs.md) | Every run behind the present figures for one machine, with its command. | Holds |
+| [earlier-changelog](earlier-changelog.md) | What the changelog said of two earlier releases, before it was cut to the steps of an upgrade. | A record |
 | [earlier-figures](earlier-figures.md) | The tables of results from before those runs. | **Superseded** by [the-final-runs](the-final-runs.md) |
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
 | [runs-on-separate-machines](runs-on-separate-machines.md) | The runs with a machine for each node, before waves. | Holds |
