@@ -71,6 +71,12 @@ class ProvenChangeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"seat-not-accepted, too few members approved", "seat-accepted-by-a-founder, signature is wrong"})
+    void aSeatNeedsItsMembersAcceptance(String name, String why) {
+        assertThatThrownBy(() -> verifierOf("four-0").verify(receipt(name))).hasMessageContaining(why);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "three-of-five, too few members attested",
         "new-batch-in-a-smaller-view, of other members",
