@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
@@ -39,16 +40,14 @@ final class ResizeChecks {
         this.change = change;
     }
 
-    static ResizeChecks ask(TallyClient client, SeatChange change) {
-        RosterProgress progress = RosterProgress.ask(client);
-        Roster roster = progress.roster();
-        return new ResizeChecks(
-                progress,
-                change,
-                client.governance()
-                        .read(catalog -> smallerSharesOf(roster, change, catalog))
-                        .join()
-                        .value());
+    static void require(TallyClient client, SeatChange change, Consumer<ResizeChecks> checks) {
+        RosterProgress.require(() -> RosterProgress.ask(client), progress -> {
+            List<Long> shares = client.governance()
+                    .read(catalog -> smallerSharesOf(progress.roster(), change, catalog))
+                    .join()
+                    .value();
+            checks.accept(new ResizeChecks(progress, change, shares));
+        });
     }
 
     static void refuseOverlap(boolean overlaps) {

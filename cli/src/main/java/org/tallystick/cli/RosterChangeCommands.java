@@ -86,9 +86,9 @@ final class RosterChangeCommands {
                                     !catalog.decisions().approvedSeats().allMatch(change::equals))
                             .join()
                             .value();
-                    ResizeChecks.ask(client, change).beforeEnacting(hasARival);
+                    ResizeChecks.require(client, change, checks -> checks.beforeEnacting(hasARival));
                 } else if (!overlaps && client.roster().epoch() < change.epoch()) {
-                    RosterProgress.ask(client).requireComplete();
+                    RosterProgress.require(() -> RosterProgress.ask(client), RosterProgress::requireComplete);
                 }
                 // The change may void this client's credential, so it asks first.
                 List<String> keyless = change.vacates() ? topicsAwaitingKeysAfter(change, client) : List.of();

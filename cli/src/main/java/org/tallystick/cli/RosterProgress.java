@@ -1,6 +1,8 @@
 package org.tallystick.cli;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,11 +16,39 @@ import org.tallystick.node.monitor.GroupHealth;
 
 /** How far the nodes say that they have come with the roster's last change. */
 record RosterProgress(Roster roster, List<MemberStatus> nodes) {
+    private static final int ROUNDS = 4;
+
     static RosterProgress ask(TallyClient client) {
         // The governance log names the added groups.
         client.listTopics().join();
         List<MemberStatus> nodes = client.status(false).join();
         return new RosterProgress(client.roster(), nodes);
+    }
+
+    /**
+     * Throws what the check throws. A round of questions is short, and with f members away it takes every other answer. So a refusal
+     * that may rest on a missing one stands only after several rounds.
+     */
+    static void require(Supplier<RosterProgress> round, Consumer<RosterProgress> check) {
+        for (int asked = 1; ; asked++) {
+            RosterProgress progress = round.get();
+            try {
+                check.accept(progress);
+                return;
+            } catch (CommandException refusal) {
+                List<Integer> silent = progress.nodes.stream()
+                        .filter(node -> node.status() == null)
+                        .map(MemberStatus::member)
+                        .distinct()
+                        .toList();
+                if (silent.isEmpty()) {
+                    throw refusal;
+                } else if (asked == ROUNDS) {
+                    throw new CommandException(refusal.getMessage() + " No answer came from nodes of "
+                            + SafeText.memberNames(progress.roster, silent) + ".");
+                }
+            }
+        }
     }
 
     /**

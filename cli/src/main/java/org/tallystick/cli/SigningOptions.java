@@ -122,7 +122,7 @@ final class SigningOptions {
             return;
         }
         if (source instanceof GovernanceSource.Online(TallyClient client)) {
-            RosterProgress.ask(client).requireComplete();
+            RosterProgress.require(() -> RosterProgress.ask(client), RosterProgress::requireComplete);
         } else {
             System.err.println(
                     "Submit this only once `tally roster status` says that the roster's last change is complete.");
@@ -139,7 +139,7 @@ final class SigningOptions {
         if (seat.isPresent()) {
             ResizeChecks.refuseOverlap(overlaps);
             if (source instanceof GovernanceSource.Online(TallyClient client)) {
-                ResizeChecks.ask(client, seat.get()).beforeApproving();
+                ResizeChecks.require(client, seat.get(), ResizeChecks::beforeApproving);
             } else {
                 System.err.println(
                         "Submit this yourself. `tally proposal submit` checks that the exchange is ready for it.");

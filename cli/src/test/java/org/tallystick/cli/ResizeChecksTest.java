@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -129,6 +130,16 @@ class ResizeChecksTest {
         assertThat(WeakenedFiles.warningFor(six, first)).isEmpty();
         assertThat(WeakenedFiles.warningFor(six.supposing(first), second).orElseThrow())
                 .contains("member-0, member-1 will all have retired a key since epoch 0.", "before epoch 1 ");
+    }
+
+    @Test
+    void aRefusalStandsOnlyIfTheSilentStaySilent() {
+        var rounds = new ArrayDeque<>(List.of(progress(8, 3, 0, Map.of()), progress(8, 2, 0, Map.of())));
+        RosterProgress.require(rounds::remove, RosterProgress::requireComplete);
+
+        assertThatThrownBy(() ->
+                        RosterProgress.require(() -> progress(8, 3, 0, Map.of()), RosterProgress::requireComplete))
+                .hasMessageContainingAll("not complete", "No answer came from nodes of member-5, member-6, member-7.");
     }
 
     /** The last of so many members has left. */
