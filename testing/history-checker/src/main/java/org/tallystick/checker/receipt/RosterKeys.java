@@ -101,7 +101,7 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
         for (ProvenChange change : changes.subList(0, Math.min(epoch, epoch()))) {
             var next = new ArrayList<>(all.getLast());
             if (change.vacates()) {
-                next.remove((Integer) change.member());
+                next.remove(/* element */ (Integer) change.member());
                 all.add(next);
             } else if (!next.contains(change.member())) {
                 next.add(change.member());
