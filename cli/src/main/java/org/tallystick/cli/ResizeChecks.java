@@ -135,7 +135,7 @@ final class ResizeChecks {
                             + " last recovery of group " + group
                             + (change.vacates() ? ", perhaps the leaver's among them" : "") + ", and "
                             + after.maxFaulty() + " of " + after.size()
-                            + " members may lie. Rebuilt nodes might not follow it. Renew it first: see \"Signing again\" in docs/guides/recovery.md.");
+                            + " members may lie. Rebuilt nodes might not follow it. Renew it first: see \"Signing again\" in docs/reference/recovery.md.");
         }
     }
 

@@ -9,9 +9,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ final class Supply {
     private final Map<Integer, Long> wholeUpTo = new TreeMap<>();
 
     private final Map<Integer, Long> damagedUpTo = new TreeMap<>();
-    private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
+    private final NavigableMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
     private boolean isAFolderUnread;
 
     Supply(NodeConfig config, RecoveryFolder folder, StoppedNode node, Consumer<String> notes) {
