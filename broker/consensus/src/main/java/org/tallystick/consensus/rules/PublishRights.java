@@ -47,7 +47,7 @@ public final class PublishRights {
                         .isPresent()) {
             return false;
         }
-        if (isUnrestricted(restricted)) {
+        if (restricted == null && catalog.revisedAtHeight() == 0 && !slice.isOfAGuest()) {
             return true;
         }
         AppId app = slice.publisher().app();
@@ -55,12 +55,9 @@ public final class PublishRights {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
+        boolean isListed = restricted == null
+                || restricted.at(height).access().publishers().includes(member, app.name());
         return catalog.publisherRules().endedAt(slice.publisher()) > height
-                && (restricted == null
-                        || restricted.at(height).access().publishers().includes(member, app.name()));
-    }
-
-    private boolean isUnrestricted(@Nullable TopicHistory restricted) {
-        return restricted == null && catalog.revisedAtHeight() == 0;
+                && (app.isGuest() ? catalog.guests().mayLog(slice, member, height) : isListed);
     }
 }

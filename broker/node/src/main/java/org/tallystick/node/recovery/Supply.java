@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -59,7 +58,7 @@ final class Supply {
     private final Map<Integer, Long> wholeUpTo = new TreeMap<>();
 
     private final Map<Integer, Long> damagedUpTo = new TreeMap<>();
-    private final NavigableMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
+    private final Map<Integer, DamagedHistoryException> damage = new TreeMap<>();
     private boolean isAFolderUnread;
 
     Supply(NodeConfig config, RecoveryFolder folder, StoppedNode node, Consumer<String> notes) {

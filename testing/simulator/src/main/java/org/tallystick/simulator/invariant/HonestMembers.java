@@ -117,7 +117,7 @@ public final class HonestMembers {
     }
 
     /** For what no view dates: among the members of any time so far. */
-    boolean isQuorumWithLiars(long honestMembers) {
+    public boolean isQuorumWithLiars(long honestMembers) {
         return IntStream.range(0, generations.size())
                 .anyMatch(generation -> honestMembers >= honestInQuorumOf(generation));
     }
