@@ -11,11 +11,9 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.ledger.wire.Standing;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * A route's links to second members, at most f of them, and the pace at which it makes new ones.
@@ -105,21 +103,7 @@ public final class Standbys {
         }
         if (!isCalm) {
             fillLater();
-            if (route.isOnlyKeptReady()) {
-                takeASample();
-            }
         }
-    }
-
-    /** A client that has sent nothing would otherwise go by its first handshake for a minute, however slow the crowd made that. */
-    private void takeASample() {
-        long askedAtMicros = scheduler.now();
-        Objects.requireNonNull(route.current()).ask(ToNode.Ping::new, pong -> {
-            if (pong != null && scheduler.now() - askedAtMicros < QUIET_MICROS) {
-                route.delay.reset();
-                fill.setIn(QUIET_MICROS);
-            }
-        });
     }
 
     /** When all are down, home is tried far more often than the rest, or most clients would have to move again afterwards. */
@@ -223,7 +207,7 @@ public final class Standbys {
         if (redialled != null
                 && !redialled.isClosed()
                 && (redialled.standing() == null || redialled.standing() == Standing.CATCHING_UP)
-                && fruitless > 2 * route.members.maxFaulty()) {
+                && isTroubleEverywhere()) {
             // All members were down, and are now starting. Each has all its own clients to greet, and needs no others'.
             dueMicros = Math.max(dueMicros, redialled.madeAtMicros + SLOW_RETRY_MICROS);
         }
@@ -231,19 +215,22 @@ public final class Standbys {
     }
 
     private long pauseMicros() {
-        // With a member that takes publishes there is no hurry once liars alone cannot explain the failures.
-        if (isFull() || (route.writer() != null && fruitless > 2 * route.members.maxFaulty())) {
+        if (isFull() || (route.writer() != null && isTroubleEverywhere())) {
             return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
         }
         if (dialled != null && !dialled.isClosed() && dialled.standing() == null) {
-            // Members may freeze together, so a handshake gets little time to itself. But a client that has no member
-            // yet
-            // may be one of thousands that start at once, and then each further handshake slows them all.
-            return route.current() == null
-                    ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
+            // The member may be frozen, so a handshake gets little time to itself. But where others are as slow, the
+            // client may be one of thousands that start at once, and each further handshake slows them all.
+            return route.current() == null && (unopened().size() > 1 || isTroubleEverywhere())
+                    ? STANDBY_MICROS + route.delay.ownDelayMicros()
                     : route.delay.patienceMicros() / 2;
         }
         return backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
+    }
+
+    /** Liars alone cannot explain so many failures. */
+    private boolean isTroubleEverywhere() {
+        return fruitless > 2 * route.members.maxFaulty();
     }
 
     private long backOff(long firstMicros, long longestMicros) {
@@ -264,7 +251,6 @@ public final class Standbys {
         return !isTaken && (route.current() == null || !route.ranking.isLiar(member));
     }
 
-    /** Those that have not answered by the time that another has would only hold up the next hedge. */
     List<Link> unopened() {
         return links().stream().filter(link -> link.standing() == null).toList();
     }
