@@ -194,8 +194,11 @@ final class VoteAudit {
         return count;
     }
 
+    /** A member that has begun to lie since the last honest COMMIT may have cast the one that was missing. */
     boolean isDecided(Leaf leaf) {
-        return decided.contains(leaf) || decided.stream().anyMatch(other -> messageRecord.covers(other, leaf));
+        return decided.contains(leaf)
+                || honestMembers.isQuorumWithLiarsIn(leaf.view(), countCommits(leaf))
+                || decided.stream().anyMatch(other -> messageRecord.covers(other, leaf));
     }
 
     private Leaf higher(int member, Phase phase, @Nullable Leaf earlier, Leaf leaf) {
