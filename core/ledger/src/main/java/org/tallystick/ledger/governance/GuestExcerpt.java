@@ -81,10 +81,11 @@ public record GuestExcerpt(
         Retention retention = Retention.read(in);
         boolean checksSignatures = in.bool();
         boolean isCompacted = in.bool();
+        String creator = in.string(Names.MAX_LENGTH);
         String owner = in.string(Names.MAX_LENGTH);
+        Names.require(creator);
         Names.require(owner);
         var access = new Access(AppSet.read(in), AppSet.read(in));
-        // Who created it matters only for the keys of an encrypted one.
         return new Topic(
                 placements.get(0).topic(),
                 placements,
@@ -92,7 +93,7 @@ public record GuestExcerpt(
                 retention,
                 checksSignatures,
                 isCompacted,
-                owner,
+                creator,
                 owner,
                 access,
                 false);
@@ -103,7 +104,8 @@ public record GuestExcerpt(
         out.bool(isExpired).u32(recovery).i64(grownAtHeight).u32(topics.size());
         for (Topic topic : topics) {
             out.list(topic.placements()).i64(topic.createdAtHeight()).put(topic.retention());
-            out.bool(topic.checksSignatures()).bool(topic.isCompacted()).string(topic.owner());
+            out.bool(topic.checksSignatures()).bool(topic.isCompacted());
+            out.string(topic.creator()).string(topic.owner());
             out.put(topic.access().publishers()).put(topic.access().readers());
         }
         out.list(revocations).list(charters);
