@@ -60,3 +60,45 @@ The first version let the limits that no quorum has set rise with the smaller n.
   It now keeps the proofs that its unconfirmed reads rest on, and judges those again under the new roster. It stops only if one of them fails.
 - **A recovery that opens a shut gate needs every founder's report.** `tally recover sign` already refuses to sign without every member's report, unless that member is named as one whose messages may be lost. So only the argument had to say that a quorum is not enough there.
 - **The planted bugs that had never been run** were all caught, nine of them.
+
+## A seat waits for its member's word
+
+A liar could enact an approved seat while the newcomer was days behind, and then fall silent. From 4 to 5, and from every 3f + 1, that halts the group. Only `tally` had refused.
+
+| Option | Verdict |
+|---|---|
+| Replicas prepare the enactment only once the candidate has told them that it has caught up | No. Group 0 does not hear the other groups' candidates, and a vote that rests on what each has heard gets honest leaders deposed. |
+| Serve the candidate before the quorum's approval, and let the last members approve afterwards | No. With f + 1 honest approvals the liars can make up the quorum, and with fewer the liars alone decide who is served. |
+| A second vote, after the catching up | No. It doubles the work of every office. |
+| Each of the candidate's nodes signs, and `tally roster enact` collects that | It needs no further step, and rests on the nodes' own facts. But it takes a new question, a new record, and a signature for each of up to 1,000 groups. |
+| **The newcomer's authority signs an acceptance, which the enactment must carry** | Chosen. It is one more vote in the same list, so no layout changes, and every proof of a seat now shows its member's consent. The price is one file to send. |
+
+The acceptance names the exchange, and neither the proposal nor the seat. An authority key gets only one seat, ever, and a newcomer's roster file may be too old to tell which that will be. A newcomer that accepts too early is one failed member, as it would be if it were down.
+
+## What the simulator found
+
+Three runs in four with `--resizes` now have leaves. Each of the twelve planted bugs of leaving was caught, three of them by seeds.
+
+| Code | Mixed seeds | Failed |
+|---|---|---|
+| The first | 200 | 8 |
+| After those | 300 | 0 |
+| With the acceptance | 1,000 | 6 |
+
+None of those failures was a fault of leaving.
+
+| The failure | Its cause |
+|---|---|
+| Two crashes | A simulated liar that had left signed for an epoch that it did not have. |
+| Five refused announcements | The simulator announced an encryption key for a founder that had just left. |
+| An encrypted publish that was never acknowledged | One of the topic's readers had left, and publishers seal nothing under a key that a former member has. That is as documented, but nothing told the owner. `tally` now lists those topics, and the simulated owner gives them new keys. |
+| Four stores that were never mended | The simulator waited for a node whose member had left. |
+| An ATTEST without a quorum of COMMITs, in a run that only grew | There were five. The last two came from liars, one of which had just turned, and the audit had judged only at honest COMMITs. |
+| A fenced publisher, before any resize | It has the symptom of the open CLIENT-611, with the clocks apart. |
+
+## What is left
+
+- A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
+- `tally recover` has not been run across a leave on real folders. The simulator runs the same planner, but not the files.
+- A vacant seat has no limit in `DiskShares`, so that what its apps had under way can be inherited. No test reaches that.
+- No simulated group is added after a resize, and no simulated liar lies to a candidate.
