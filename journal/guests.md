@@ -59,7 +59,10 @@ To add it, the member's node could log an ending at each expiry, and the excerpt
 ## Tests
 
 `simulate --guests` has guests whose rights come and go, one that expires, steady readers and publishers on the usual topics, and one that puts every question about every topic. Its audit works rights out from the decisions, without the product's table.
-The first sweep failed 17 of 150 mixed seeds. All were the audit's own mistake: it is one for each group, and only group 0's had been told of the grants.
+The first sweep failed 17 of 150 mixed seeds. All were the audit's own mistake: it is one for each group, and only group 0's had been told of the grants. With that mended, those 150 passed, and so did 120 fresh ones.
+Two of nine planted bugs first got past their stories. The liar that smuggled an expired guest's slice also named an old governance height, and was refused for that. And one new client is too few to meet a liar's excerpt first.
+
+On real nodes of the previous release, a guest's handshake is refused as malformed, and the previous library refuses its profile.
 
 ## What is left
 

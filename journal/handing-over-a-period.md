@@ -61,4 +61,24 @@ Four members under `tally dev` and the command shared 16 cores of a busy machine
 | `anchor` | | 5.1 s |
 
 All but `find` had a heap of 200 MB. Anchoring 10,000 receipts took 5.0 s. The target for `find` was 3 s, and is missed. It took 10 s of CPU for the small messages and 13 to 15 for the large, so most of it does not depend on the bytes.
-`--messages` runs on one thread, to keep the order without holding an export in memory.
+`--messages` then ran on one thread, to keep the order without holding an export in memory.
+
+### Again, on quiet cores
+
+The same case with messages of 1,000 bytes, on 16 cores that ran nothing else, after backlogs had become faster to read. `find` itself was not changed, and saved no receipt.
+
+| `find --key` | Seconds, in turn |
+|---|---|
+| As it ships, with the start cache | 2.68, 2.55, 2.25, 2.48 |
+| Without the start cache | 3.97, 3.98, 3.53 |
+| With huge pages | 2.30, 2.17, 2.30 |
+| With the parallel collector | 2.46, 2.57, 2.24 |
+| With a young generation of 128 MB | 3.16, 3.04, 3.23 |
+| With the optimizing compiler five times sooner | 2.59, 2.49, 2.29 |
+| A search of nothing, with the cache and without | 1.02, 1.09 and 2.22, 2.29 |
+
+So it meets its 3 s once `tally cache` has run, and a second of that is the start. The guess that the serial collector held up the eight clients was wrong: in a search of half the size its pauses added up to 0.27 s of 6 on busy cores.
+In that profile the compiler's threads were the busiest, and a fifth of the samples in Java were SHA-256. Huge pages gain about 0.2 s, but only Linux knows the option, so nothing was changed.
+
+`verify --messages` now checks up to 64 files side by side. Each writes its messages to a nameless file beside the result, and those are appended in order. It takes 4.5 s in place of 11.5, with the same bytes and a heap of 200 MB.
+The price is room on the disk for the result twice, for a moment. A topic of one partition gains nothing.

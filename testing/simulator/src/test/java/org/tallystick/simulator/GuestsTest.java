@@ -71,12 +71,16 @@ class GuestsTest extends SevenMemberStory {
 
     @Test
     void norOnceItHasExpired() {
+        // A liar names the governance height of the last batch, and must not be caught out by an old one.
+        exchange.runFor(SECOND);
+        guestPublishes();
         exchange.runFor((LIFE_MILLIS + 31_000) * World.MILLISECOND);
 
         assertThat(smuggle()).hasMessageContaining("expired at");
     }
 
     private ClientException smuggle() {
+        List<String> before = readAt(SOUTH_PORT);
         liar(NORTH_PORT, Lie.FORBIDDEN_SLICE);
         liar(SHIPPING_LINE, Lie.VOTES_FOR_EVERYTHING);
         guestPublishes();
@@ -84,7 +88,10 @@ class GuestsTest extends SevenMemberStory {
         publishAndWait("release");
 
         assertHappened(Lie.FORBIDDEN_SLICE);
-        assertThat(readAt(SOUTH_PORT)).containsExactly(guest.id().name() + " 0", "release");
+        assertThat(readAt(SOUTH_PORT))
+                .startsWith(before.toArray(String[]::new))
+                .hasSize(before.size() + 1)
+                .endsWith("release");
         return guest.failures().getFirst();
     }
 
@@ -115,9 +122,8 @@ class GuestsTest extends SevenMemberStory {
     void twoLiarsCannotMakeItGiveUp() {
         liar(EAST_BANK, Lie.FORGED_ANSWER, Lie.SLICE_ANSWERED_UNSEEN);
         liar(WEST_BANK, Lie.FORGED_ANSWER, Lie.SLICE_ANSWERED_UNSEEN);
-        subscribe();
+        IntStream.range(0, 20).forEach(_ -> subscribe());
         IntStream.range(0, 10).forEach(_ -> guestPublishes());
-        exchange.runUntil(() -> read.size() == 11);
 
         assertHappened(Lie.FORGED_ANSWER);
         assertThat(guest.failures()).isEmpty();
@@ -194,7 +200,8 @@ class GuestsTest extends SevenMemberStory {
         };
         process.use(client -> process.whenDone(
                 client.newSubscriber(handler).subscribe("releases", Start.beginning()), _ -> {}, stops::add));
-        exchange.runUntil(() -> !read.isEmpty() || !stops.isEmpty());
+        int before = read.size();
+        exchange.runUntil(() -> read.size() > before || !stops.isEmpty());
     }
 
     private void guestPublishes() {
