@@ -9,6 +9,7 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.GuestExcerpt;
 import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
@@ -40,7 +41,8 @@ final class ExcerptWriter {
         Permissions.LogState state = permissions.state();
         long height = state.height();
         CertifiedCheckpoint stating = log.governanceCheckpoint().orElse(null);
-        boolean hasEnded = isExpired || permissions.revokedAt(member, app) <= height;
+        long revokedAt = permissions.revokedAt(member, app);
+        boolean hasEnded = isExpired || revokedAt <= height;
         boolean possiblyStale = reach.possiblyStale() || height < reach.height();
         var topics = new ArrayList<Topic>();
         var paths = new ArrayList<InclusionProof>();
@@ -66,13 +68,12 @@ final class ExcerptWriter {
                         roster.foundingGroups(), roster.groups().size())
                 .mapToObj(group -> Objects.requireNonNull(roster.charterOf(group)))
                 .toList();
-        var excerpt = new GuestExcerpt(
-                isExpired,
-                state.recovery(),
-                state.grownAtHeight(),
-                topics,
-                permissions.guests().revocationsOf(member, app.name(), height),
-                charters);
+        List<GuestExcerpt.Revocation> revocations = revokedAt <= height
+                ? List.of(new GuestExcerpt.Revocation(
+                        new Revoke(member, app.name(), app.keys().signing()), revokedAt, 0))
+                : permissions.guests().revocationsOf(member, app.name(), height);
+        var excerpt =
+                new GuestExcerpt(isExpired, state.recovery(), state.grownAtHeight(), topics, revocations, charters);
         return new ToClient.Excerpt(
                 query.id(), height, excerpt, topics.isEmpty() ? null : stating, paths, possiblyStale);
     }

@@ -18,6 +18,7 @@ import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.AllowGuests;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.SetGuestRight;
@@ -67,6 +68,13 @@ class GuestsTest extends SevenMemberStory {
         enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, AppSet.of("customs")));
 
         assertThat(smuggle()).hasMessageContaining("may not publish");
+    }
+
+    @Test
+    void norOnceItIsRevoked() {
+        enact(EAST_BANK, new Revoke("east-bank", guest.id().name(), null));
+
+        assertThat(smuggle()).hasMessageContaining("was revoked");
     }
 
     @Test

@@ -17,7 +17,7 @@ import org.tallystick.ledger.roster.Names;
  * @param recovery the last of group 0 that the log states
  * @param grownAtHeight the last at which any topic got partitions
  * @param topics those in which it has a right, by name. Their lists name the guest, or nobody
- * @param revocations of credentials with its name, oldest first
+ * @param revocations its own if it is revoked, and otherwise those of other credentials with its name, oldest first
  * @param charters of all added groups
  */
 public record GuestExcerpt(

@@ -3,12 +3,10 @@ package org.tallystick.ledger.governance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Slice;
@@ -23,19 +21,30 @@ public final class GuestRights {
     /** It bounds the work of a {@link GuestExcerpt} (P9). */
     public static final int MAX_TOPICS_OF_A_GUEST = 256;
 
-    /** Off until its first height. */
-    private static final class Switch {
-        private final NavigableMap<Long, Boolean> since = new ConcurrentSkipListMap<>();
-
-        static boolean isOn(@Nullable Switch one, long height) {
-            Map.Entry<Long, Boolean> last = one == null ? null : one.since.floorEntry(height);
-            return last != null && last.getValue();
+    /** Off until its first height. Every replayer keeps one for each grant for ever, so it must be small (P9). */
+    private record Switch(
+            long sinceHeight, boolean isOn, @Nullable Switch earlier) {
+        static boolean isOn(@Nullable Switch newest, long height) {
+            Switch then = newest;
+            while (then != null && then.sinceHeight > height) {
+                then = then.earlier;
+            }
+            return then != null && then.isOn;
         }
     }
 
-    private record Grants(Switch publishing, Switch reading) {
+    private record Grants(
+            @Nullable Switch publishing, @Nullable Switch reading) {
+        static final Grants NONE = new Grants(null, null);
+
+        @Nullable
         Switch of(Right right) {
             return right == Right.PUBLISH ? publishing : reading;
+        }
+
+        Grants after(SetGuestRight change, long height) {
+            var next = new Switch(height, change.isGranted(), of(change.right()));
+            return change.right() == Right.PUBLISH ? new Grants(next, reading) : new Grants(publishing, next);
         }
 
         boolean areAnyAt(long height) {
@@ -45,7 +54,12 @@ public final class GuestRights {
 
     /** @param sinceHeight that of its first grant */
     private record Guest(
-            String member, String app, long sinceHeight, List<String> registers, Map<String, Grants> byTopic) {
+            String member,
+            String app,
+            long sinceHeight,
+            List<String> registers,
+            Map<String, Grants> byTopic,
+            Queue<GuestExcerpt.Revocation> revocations) {
         Stream<String> grantedAt(long height) {
             return byTopic.entrySet().stream()
                     .filter(entry -> entry.getValue().areAnyAt(height))
@@ -58,7 +72,6 @@ public final class GuestRights {
     // All are keyed by text, which a hash table bears even if a liar makes it collide.
     private final Map<String, Guest> byName = new ConcurrentHashMap<>();
     private final Map<String, Switch> allowedByTopic = new ConcurrentHashMap<>();
-    private final Map<String, Queue<GuestExcerpt.Revocation>> revocationsByName = new ConcurrentHashMap<>();
 
     /** Those to which the motion that is being enacted grants something. */
     private final List<Guest> justGranted = new ArrayList<>(0);
@@ -108,11 +121,14 @@ public final class GuestRights {
                         .toList();
     }
 
+    /** Those since its first grant. A key that was revoked before has saved no position. */
     public List<GuestExcerpt.Revocation> revocationsOf(String member, String app, long height) {
-        Queue<GuestExcerpt.Revocation> all = revocationsByName.get(nameOf(member, app));
-        return all == null
+        Guest guest = byName.get(nameOf(member, app));
+        return guest == null
                 ? List.of()
-                : all.stream().filter(one -> one.height() <= height).toList();
+                : guest.revocations.stream()
+                        .filter(one -> one.height() <= height)
+                        .toList();
     }
 
     /** All that is granted now, whether or not it counts. */
@@ -178,12 +194,11 @@ public final class GuestRights {
                         change.app(),
                         height,
                         TopicCreationRules.registersOfGuest(change.member(), change.app()),
-                        new ConcurrentHashMap<>()));
-        guest.byTopic
-                .computeIfAbsent(change.topic(), any -> new Grants(new Switch(), new Switch()))
-                .of(change.right())
-                .since
-                .put(height, change.isGranted());
+                        new ConcurrentHashMap<>(),
+                        new ConcurrentLinkedQueue<>()));
+        guest.byTopic.put(
+                change.topic(),
+                guest.byTopic.getOrDefault(change.topic(), Grants.NONE).after(change, height));
         if (change.isGranted()) {
             justGranted.add(guest);
         }
@@ -191,19 +206,18 @@ public final class GuestRights {
     }
 
     void set(AllowGuests change) {
-        allowedByTopic
-                .computeIfAbsent(change.topic(), any -> new Switch())
-                .since
-                .put(catalog.head().height(), change.areAllowed());
+        allowedByTopic.put(
+                change.topic(),
+                new Switch(catalog.head().height(), change.areAllowed(), allowedByTopic.get(change.topic())));
         catalog.revise();
     }
 
     void add(GuestExcerpt.Revocation revocation) {
-        revocationsByName
-                .computeIfAbsent(
-                        nameOf(revocation.revoke().member(), revocation.revoke().app()),
-                        any -> new ConcurrentLinkedQueue<>())
-                .add(revocation);
+        Guest guest = byName.get(
+                nameOf(revocation.revoke().member(), revocation.revoke().app()));
+        if (guest != null) {
+            guest.revocations.add(revocation);
+        }
     }
 
     /**

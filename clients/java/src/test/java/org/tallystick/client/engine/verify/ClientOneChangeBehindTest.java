@@ -560,6 +560,7 @@ class ClientOneChangeBehindTest {
                         "FinalSequence",
                         "RecoveryProof",
                         "Placed",
+                        "Excerpt",
                         "Logged",
                         "SliceTrimmed");
     }
