@@ -66,7 +66,7 @@ final class RandomGuests {
     void addTopic() {
         for (int i = 0; i < 3; i++) {
             long untilMillis = i == 0 ? context.world().trueDateMillis() + dice.anyScale(1_000, 20_000) : NEVER;
-            int member = i == 0 ? 0 : dice.nextInt(roster.members().size());
+            int member = i == 0 ? 0 : context.anyHome();
             shifting.add(exchange.enrolled(new GuestApp(context, exchange.newGuest(member, untilMillis))));
             all.add(shifting.getLast().id());
         }
@@ -164,9 +164,6 @@ final class RandomGuests {
         List<Topic> topics = Stream.concat(traffic.topics().stream(), Stream.ofNullable(topic))
                 .toList();
         PryingGuest.askAbout(
-                topics,
-                dice.oneOf(exchange.groups()).context(),
-                dice.nextInt(roster.members().size()),
-                dice.oneOf(all));
+                topics, dice.oneOf(exchange.groups()).context(), dice.oneOf(context.members()), dice.oneOf(all));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.NodeSecrets;
@@ -65,6 +66,11 @@ public final class ExchangeFolder {
         return size;
     }
 
+    /** The seats of those that have not left. */
+    public IntStream presentMembers() {
+        return roster.seats().filter(seat -> seat < size);
+    }
+
     /** Nodes are numbered group by group, so in group 0 a node's number is its member's. */
     public int nodeCount() {
         return size() * roster.groups().size();
@@ -101,11 +107,11 @@ public final class ExchangeFolder {
     }
 
     public Path memberFolder(int member) {
-        return path.resolve(roster.memberName(member));
+        return path.resolve(roster.lastNameOf(member));
     }
 
     public Path nodeFolder(int member, int group) {
-        return group == 0 ? memberFolder(member) : path.resolve(roster.memberName(member) + "-g" + group);
+        return group == 0 ? memberFolder(member) : path.resolve(roster.lastNameOf(member) + "-g" + group);
     }
 
     public Path configFile(int member) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
@@ -112,9 +113,9 @@ final class ProofFactory {
 
     /** Of the present members. */
     int[] quorum() {
-        return roster.members().size() == 7
+        return roster.generation().mask() == 0x7f
                 ? QUORUM
-                : IntStream.range(0, roster.generation().quorum()).toArray();
+                : roster.seats().limit(roster.generation().quorum()).toArray();
     }
 
     private List<PrivateKeys> freshKeys(int count) {
@@ -306,11 +307,13 @@ final class ProofFactory {
     void addGroup() {
         group = groups.size();
         groups.add(freshKeys(authorities.size()));
-        var draft = new Charter(group, groupOf(groups.get(group)), List.of());
-        List<Signature> signatures = authorities.stream()
+        Group nodes = groupOf(roster.seats().mapToObj(groups.get(group)::get).toList());
+        Charter draft = new Charter(group, nodes, List.of()).draftFor(roster);
+        List<Signature> signatures = roster.seats()
+                .mapToObj(authorities::get)
                 .map(authority -> authority.sign(draft.message(roster.exchange())))
                 .toList();
-        roster = roster.with(new Charter(group, draft.group(), signatures));
+        roster = roster.with(draft.with(signatures));
     }
 
     /** Gives the seat a new node, and a new authority too if the name is another. */
@@ -335,14 +338,26 @@ final class ProofFactory {
 
     /** Adds seats one at a time, each with a node in every group. */
     void growTo(int size) throws InvalidProofException {
+        while (roster.members().size() < size) {
+            resize(newSeat());
+        }
+    }
+
+    /** Their keys stay at hand. */
+    ProofFactory without(int... leavers) throws InvalidProofException {
+        for (int seat : leavers) {
+            resize(SeatChange.leaving(roster.epoch() + 1, seat));
+        }
+        return this;
+    }
+
+    private void resize(SeatChange change) throws InvalidProofException {
         int ownGroup = group;
         group = 0;
-        for (int seat = roster.members().size(); seat < size; seat++) {
-            EpochProof link = link(newSeat(), TIME_MILLIS + 1000, quorum());
-            roster = link.extend(roster);
-            governance = link.batch().head();
-            view = roster.generation().firstView(0);
-        }
+        EpochProof link = link(change, TIME_MILLIS + 1000, quorum());
+        roster = link.extend(roster);
+        governance = link.batch().head();
+        view = roster.generation().firstView(0);
         group = ownGroup;
     }
 
@@ -369,12 +384,25 @@ final class ProofFactory {
 
     /** Certified, whatever it says, and without effect on this exchange. */
     EpochProof link(SeatChange change, long expiresAtMillis, int... approvers) {
+        return link(
+                change,
+                change.addsASeatTo(roster) ? authorities.get(change.member()) : null,
+                expiresAtMillis,
+                approvers);
+    }
+
+    /** @param acceptor signs for a new member */
+    EpochProof link(SeatChange change, @Nullable SigningKey acceptor, long expiresAtMillis, int... approvers) {
         var motion = new Motion(0, 7, expiresAtMillis, "Schl\u00fcsselwechsel", List.of(new ChangeSeat(change)));
         List<MotionVote> approvals = IntStream.of(approvers)
                 .mapToObj(member ->
                         MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true))
                 .toList();
-        byte[] record = new Enactment(motion, approvals).encode();
+        var enactment = new Enactment(motion, approvals);
+        byte[] record = (acceptor != null
+                        ? enactment.with(Enactment.acceptance(roster.exchange(), acceptor))
+                        : enactment)
+                .encode();
         Batch batch = batch(governance, slice(Catalog.GOVERNANCE_PARTITION, governance.nextOffset(), List.of(record)));
         return new EpochProof(change.epoch(), batch, certified(batch).certificate());
     }

@@ -25,6 +25,7 @@ class ProducerStateTest {
             false,
             false,
             "customs",
+            "customs",
             Access.OPEN,
             false);
 

@@ -17,7 +17,7 @@ import org.tallystick.ledger.roster.Names;
  * @param recovery the last of group 0 that the log states
  * @param grownAtHeight the last at which any topic got partitions
  * @param topics those in which it has a right, by name. Their lists name the guest, or nobody
- * @param revocations of credentials with its name, oldest first
+ * @param revocations its own if it is revoked, and otherwise those of other credentials with its name, oldest first
  * @param charters of all added groups
  */
 public record GuestExcerpt(
@@ -77,18 +77,26 @@ public record GuestExcerpt(
                     "these are not the placements of one plain topic");
             count = placement.endIndex();
         }
-        var topic = new Topic(
+        long createdAtHeight = in.u64();
+        Retention retention = Retention.read(in);
+        boolean checksSignatures = in.bool();
+        boolean isCompacted = in.bool();
+        String creator = in.string(Names.MAX_LENGTH);
+        String owner = in.string(Names.MAX_LENGTH);
+        Names.require(creator);
+        Names.require(owner);
+        var access = new Access(AppSet.read(in), AppSet.read(in));
+        return new Topic(
                 placements.get(0).topic(),
                 placements,
-                in.u64(),
-                Retention.read(in),
-                in.bool(),
-                in.bool(),
-                in.string(Names.MAX_LENGTH),
-                new Access(AppSet.read(in), AppSet.read(in)),
+                createdAtHeight,
+                retention,
+                checksSignatures,
+                isCompacted,
+                creator,
+                owner,
+                access,
                 false);
-        Names.require(topic.owner());
-        return topic;
     }
 
     @Override
@@ -96,7 +104,8 @@ public record GuestExcerpt(
         out.bool(isExpired).u32(recovery).i64(grownAtHeight).u32(topics.size());
         for (Topic topic : topics) {
             out.list(topic.placements()).i64(topic.createdAtHeight()).put(topic.retention());
-            out.bool(topic.checksSignatures()).bool(topic.isCompacted()).string(topic.owner());
+            out.bool(topic.checksSignatures()).bool(topic.isCompacted());
+            out.string(topic.creator()).string(topic.owner());
             out.put(topic.access().publishers()).put(topic.access().readers());
         }
         out.list(revocations).list(charters);

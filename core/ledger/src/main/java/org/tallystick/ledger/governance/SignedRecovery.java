@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.Roster;
 
 /** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery: see {@link RecoveryWitnesses}. */
@@ -25,24 +26,38 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
     /** With keys of any epoch, and by the quorum of the members among whom it was planned. */
     public boolean wasSignedByAQuorum(Roster roster, int group) {
         RecoveryPlan plan = approved.plan();
+        Generation planners = roster.generationOfKeys(group, bases.keyEpoch());
         return plan.group() == group
                 && plan.number() == bases.number()
-                && approved.approvals().size()
-                        >= roster.generationOfKeys(group, bases.keyEpoch()).quorum()
+                && approved.approvals().stream()
+                                .filter(approval -> planners.hasSeat(approval.member()))
+                                .count()
+                        >= planners.quorum()
                 && bases.digest().equals(plan.bases())
                 && approved.approvals().stream().allMatch(approval -> approval.wasEverValidFor(plan, roster));
     }
 
     /**
-     * How many authorities it takes to enact a plan with these bases. A seat may be added before every reporter has done so. The quorum
-     * before that seat still shares an honest member with any later plan's, and no older one does.
+     * With so many signatures by keys in use, no other plan has its number. Members that have left since could complete a dropped plan
+     * that only the present, smaller quorum has signed.
+     */
+    public int quorumWithoutRival(Roster roster, int group) {
+        return Math.max(
+                roster.generation().quorum(),
+                roster.generationOfKeys(group, bases.keyEpoch()).quorum());
+    }
+
+    /**
+     * How many present authorities it takes to enact a plan with these bases. A member may come or leave before every reporter has done
+     * so. The smaller quorum of the last two generations shares an honest member with any plan of those, and no older one does.
      */
     public static int quorumToEnact(RecoveryBases bases, Roster roster, int group) {
-        int planned = roster.generationOfKeys(group, bases.keyEpoch()).number();
-        return roster.seatHistory()
-                .generations()
-                .get(Math.max(planned, roster.generation().number() - 1))
-                .quorum();
+        Generation planners = roster.generationOfKeys(group, bases.keyEpoch());
+        int last = Math.max(planners.number(), roster.generation().number() - 1);
+        int recent = Math.min(
+                roster.seatHistory().generations().get(last).quorum(),
+                roster.generation().quorum());
+        return planners.number() == last ? recent : Math.max(recent, planners.quorum());
     }
 
     /** Why a stopped node with this roster may not enact it, or null if it may. */

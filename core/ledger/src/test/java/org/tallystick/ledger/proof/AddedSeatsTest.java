@@ -6,15 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.crypto.Accumulator;
-import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
@@ -28,7 +26,6 @@ import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.trust.RosterProof;
 
 /** An exchange that grows from four members, one seat at a time. */
 class AddedSeatsTest extends ScriptedRosters {
@@ -94,6 +91,21 @@ class AddedSeatsTest extends ScriptedRosters {
     }
 
     @Test
+    void nobodyEnactsASeatThatItsMemberHasNotAccepted() {
+        SeatChange fifth = newSeat(founding);
+        Enactment whole = enactment(fifth, List.of(0, 1, 2, 3));
+        var approved = new Enactment(whole.motion(), whole.approvals().subList(0, 4));
+        var byTwo = new Enactment(whole.motion(), whole.approvals().subList(2, 5));
+
+        assertThat(whole.objectionIn(founding, FormatLevel.FOURTH, 0)).isNull();
+        assertThat(approved.objectionIn(founding, FormatLevel.FOURTH, 0)).contains("not accepted");
+        assertThat(approved.with(Enactment.acceptance(founding.exchange(), authorities.get(0)))
+                        .objectionIn(founding, FormatLevel.FOURTH, 0))
+                .contains("not accepted");
+        assertThat(byTwo.objectionIn(founding, FormatLevel.FOURTH, 0)).contains("approval of 3");
+    }
+
+    @Test
     void anOldCertificateKeepsItsQuorumUntilTodaysLiarsCouldHaveMadeIt() throws InvalidProofException {
         Batch old = batch(founding, 1_000, enactment(rekeying(9, 0, nodes.get(0)), QUORUM));
         var range = new CertifiedRange(List.of(old), certificate(founding, old, QUORUM));
@@ -107,7 +119,7 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThatThrownBy(() -> ofNine.verifyQuorum(0, votes(ten, Phase.ATTEST, Leaf.of(0, old), List.of(0, 1, 4))))
                 .hasMessageContaining("not a member");
         assertThatThrownBy(() -> ofNine.verifyQuorum(0, certificate(ten, old, quorumOf(ten))))
-                .hasMessageContaining("more members than the roster has");
+                .hasMessageContaining("a later generation than the roster");
     }
 
     @Test
@@ -143,8 +155,8 @@ class AddedSeatsTest extends ScriptedRosters {
     @Test
     void aCharterIsSignedByAllOfItsOwnTimeAndItsGroupHasNoEarlierQuorum() throws InvalidProofException {
         Roster five = grownTo(5);
-        Roster withGroup = five.with(charter(5));
-        Charter ofFour = charter(4);
+        Roster withGroup = five.with(charter(five));
+        Charter ofFour = charter(founding);
 
         assertThat(ofFour.wasSignedByAllOf(five)).isTrue();
         assertThat(ofFour.isSignedByAllOf(five)).isFalse();
@@ -154,7 +166,7 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(withGroup.generationOfKeys(1, withGroup.keyEpoch(1))).isEqualTo(five.generation());
         assertThatThrownBy(() -> verifierOf(withGroup)
                         .verifyQuorum(1, votes(five, Phase.PREPARE, new Leaf(1, 0, 1, five.exchange()), QUORUM)))
-                .hasMessageContaining("fewer members than the group began with");
+                .hasMessageContaining("older than the group's charter");
     }
 
     @Test
@@ -191,45 +203,5 @@ class AddedSeatsTest extends ScriptedRosters {
         assertThat(warnings).containsOnlyKeys(10, 13);
         assertThat(warnings.get(10)).contains("before epoch 1 ");
         assertThat(warnings.get(13)).contains("before epoch 3 ");
-    }
-
-    private static boolean convicts(Evidence evidence, Roster roster) {
-        try {
-            return !evidence.verify(verifierOf(roster)).culprits().isEmpty();
-        } catch (InvalidProofException e) {
-            return false;
-        }
-    }
-
-    private static Verifier verifierOf(Roster roster) {
-        return new Verifier(roster, RosterProof.CHECKED);
-    }
-
-    private Charter charter(int size) {
-        var group = new Group(Stream.generate(() -> entry(PrivateKeys.generate(random)))
-                .limit(size)
-                .toList());
-        byte[] message = new Charter(1, group, List.of()).message(founding.exchange());
-        return new Charter(
-                1,
-                group,
-                authorities.stream().limit(size).map(key -> key.sign(message)).toList());
-    }
-
-    private Roster grownTo(int size) throws InvalidProofException {
-        Roster roster = founding;
-        while (roster.members().size() < size) {
-            roster = link(roster, newSeat(roster)).extend(roster);
-        }
-        return roster;
-    }
-
-    private SeatChange newSeat(Roster roster) {
-        int seat = roster.members().size();
-        authorities.add(SigningKey.generate(random));
-        nodes.add(PrivateKeys.generate(random));
-        var holder = new Member("m" + seat, authorities.get(seat).verifyingKey());
-        return new SeatChange(
-                roster.epoch() + 1, seat, holder, false, List.of(new SeatChange.Node(0, entry(nodes.get(seat)))));
     }
 }

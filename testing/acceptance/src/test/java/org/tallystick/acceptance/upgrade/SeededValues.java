@@ -107,6 +107,7 @@ final class SeededValues {
                                 true,
                                 false,
                                 "owner",
+                                "owner",
                                 new Access(of(AppSet.class), AppSet.NOBODY),
                                 false)),
                         List.of(of(GuestExcerpt.Revocation.class)),

@@ -74,8 +74,9 @@ public final class TrustedRoster {
         return roster;
     }
 
+    /** For a vacant seat it is that of the member which has left. */
     public String memberName(int member) {
-        return roster.memberName(member);
+        return roster.lastNameOf(member);
     }
 
     ChainHead genesis(int partition) {
@@ -214,6 +215,16 @@ public final class TrustedRoster {
                 && shown.proofs().stream()
                         .flatMap(proof -> proof.placement().groups().stream())
                         .allMatch(group -> group < roster.groups().size());
+    }
+
+    /** Whether a proof that has passed under an earlier roster passes under this one. */
+    public boolean stillProves(CertifiedHeader proof) {
+        try {
+            verifier().verify(proof);
+            return true;
+        } catch (InvalidProofException tooOld) {
+            return false;
+        }
     }
 
     /** See {@link RetiredKeys} for why that matters. */

@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +24,8 @@ import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 
-/** What the commands make of the nodes' answers around a new seat. The first seats state a counter, and the last are silent. */
-class GrowthChecksTest {
+/** What the commands make of the nodes' answers around a new or vacated seat. The first seats state a counter, and the last are silent. */
+class ResizeChecksTest {
     private static final long GIB = 1L << 30;
     private static final String USED = "shares.disk.used-bytes.0";
     private static final String CAUGHT_UP = "roster.candidate-caught-up";
@@ -88,17 +89,89 @@ class GrowthChecksTest {
         assertThat(borne(9, 1, 0)).startsWith(" It bears 1 further fault");
     }
 
+    @Test
+    void thoseWhoStayMustBeTheSmallerQuorum() {
+        leaving(4, 5, 1, Map.of()).beforeEnacting(false);
+        leaving(0, 8, 2, Map.of()).beforeEnacting(false);
+
+        assertThatThrownBy(leaving(0, 6, 2, Map.of())::beforeApproving)
+                .hasMessageContaining("5 members need 4 votes, and only 3 of its nodes besides that of member-0");
+    }
+
+    @Test
+    void aLeaveMayNotPutProvenLiarsOrARecoveryBeyondTheSmallerF() {
+        Map<String, Long> twoLiars = Map.of("evidence.cases.1", 1L, "evidence.cases.2", 3L);
+        leaving(1, 7, 0, twoLiars).beforeApproving();
+        leaving(0, 8, 0, twoLiars).beforeApproving();
+        leaving(0, 5, 0, Map.of("recovery.missing-signatures", 1L)).beforeApproving();
+
+        assertThatThrownBy(leaving(0, 7, 0, twoLiars)::beforeApproving)
+                .hasMessageContaining("evidence against member-1, member-2, and of 6 members only 1 may lie");
+        assertThatThrownBy(leaving(0, 5, 0, Map.of("recovery.missing-signatures", 2L))::beforeApproving)
+                .hasMessageContainingAll("only 2 authority keys", "Signing again");
+    }
+
+    @Test
+    void theLeaverCountsAsAFaultUntilEveryNodeIsDone() {
+        assertThat(borneAfterALeave(7, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(7, 6)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(5, 0)).isEqualTo(" It bears 1 further fault.");
+        assertThat(borneAfterALeave(5, 1))
+                .isEqualTo(" It bears no further fault until `tally roster status` succeeds.");
+        assertThat(borneAfterALeave(8, 7)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
+    }
+
+    @Test
+    void aNewSeatIsNoRetiredKeyInTheWarningAtAChangeOfKeys() {
+        Roster six = progress(6, 0, 0, Map.of()).roster();
+        SeatChange first = seat(3, 0, six.members().get(0));
+        SeatChange second = seat(4, 1, six.members().get(1));
+
+        assertThat(WeakenedFiles.warningFor(six, first)).isEmpty();
+        assertThat(WeakenedFiles.warningFor(six.supposing(first), second).orElseThrow())
+                .contains("member-0, member-1 will all have retired a key since epoch 0.", "before epoch 1 ");
+    }
+
+    @Test
+    void aRefusalStandsOnlyIfTheSilentStaySilent() {
+        var rounds = new ArrayDeque<>(List.of(progress(8, 3, 0, Map.of()), progress(8, 2, 0, Map.of())));
+        RosterProgress.require(rounds::remove, RosterProgress::requireComplete);
+
+        assertThatThrownBy(() ->
+                        RosterProgress.require(() -> progress(8, 3, 0, Map.of()), RosterProgress::requireComplete))
+                .hasMessageContainingAll("not complete", "No answer came from nodes of member-5, member-6, member-7.");
+    }
+
+    /** The last of so many members has left. */
+    private String borneAfterALeave(int members, int unfinished) {
+        RosterProgress before = progress(members, 0, unfinished, Map.of(AWAITING, 1L), members - 3);
+        Roster roster =
+                before.roster().with(new Amendment(SeatChange.leaving(members - 3, members - 1), members, null));
+        return new ExchangeStatus(roster, before.nodes().subList(0, members - 1)).faultsBorneBy(0);
+    }
+
+    private ResizeChecks leaving(int seat, int members, int silent, Map<String, Long> statedByAll) {
+        return new ResizeChecks(
+                progress(members, silent, members, statedByAll),
+                SeatChange.leaving(members - 3, seat),
+                Collections.nCopies(members, Long.MAX_VALUE));
+    }
+
     private String borne(int members, int silent, int unfinished) {
         RosterProgress progress = progress(members, silent, unfinished, Map.of(AWAITING, 1L));
         return new ExchangeStatus(progress.roster(), progress.nodes()).faultsBorneBy(0);
     }
 
-    private GrowthChecks checks(int members, int silent, int stating, Map<String, Long> stated) {
+    private ResizeChecks checks(int members, int silent, int stating, Map<String, Long> stated) {
         RosterProgress progress = progress(members, silent, stating, stated);
-        return new GrowthChecks(progress, newSeat(members), Collections.nCopies(members, 6 * GIB));
+        return new ResizeChecks(progress, newSeat(members), Collections.nCopies(members, 6 * GIB));
     }
 
     private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated) {
+        return progress(members, silent, stating, stated, members - 4);
+    }
+
+    private RosterProgress progress(int members, int silent, int stating, Map<String, Long> stated, long knownEpoch) {
         List<SeatChange> seats = IntStream.range(0, 4)
                 .mapToObj(this::member)
                 .map(member -> seat(1, 0, member))
@@ -114,7 +187,7 @@ class GrowthChecksTest {
         }
         List<MemberStatus> nodes = IntStream.range(0, members)
                 .mapToObj(member -> {
-                    var counters = new HashMap<>(Map.of("roster.epoch", members - 4L, AWAITING, 0L));
+                    var counters = new HashMap<>(Map.of("roster.epoch", knownEpoch, AWAITING, 0L));
                     counters.putAll(member < stating ? stated : Map.of());
                     var status = new NodeStatus(
                             Standing.CURRENT,
