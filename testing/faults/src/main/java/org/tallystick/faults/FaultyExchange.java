@@ -105,7 +105,8 @@ public final class FaultyExchange implements AutoCloseable {
     private static LaunchOptions launchFor(ExchangePlan plan, ExchangeFolder folder) {
         LaunchOptions shipped = LaunchOptions.standard().withJvmOptions(plan.jvmOptions());
         if (plan.rttMillis().isEmpty()
-                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART, Fault.STARVE).containsAll(plan.faults())) {
+                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART, Fault.STARVE, Fault.HOG)
+                        .containsAll(plan.faults())) {
             return shipped;
         }
         return shipped.withMain(

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.machine.CpuHog;
 import org.tallystick.faults.machine.CpuThrottle;
 import org.tallystick.faults.machine.MemberProcess;
 import org.tallystick.faults.machine.UnsyncedWrites;
@@ -40,6 +41,7 @@ final class FaultyMember {
     private final List<Dose> doses = new ArrayList<>();
     private final @Nullable CpuThrottle throttle;
     private final IdentityHashMap<Dose, Double> cpuLimits = new IdentityHashMap<>();
+    private final IdentityHashMap<Dose, CpuHog> hogs = new IdentityHashMap<>();
     private volatile long lostBytes;
 
     FaultyMember(ExchangeFolder folder, LocalNode node, boolean mayStarve) throws IOException {
@@ -65,6 +67,10 @@ final class FaultyMember {
                 case WIPE -> count(Fault.WIPE, wipe());
                 case RESTART -> count(Fault.RESTART, process.beginOutage(node::askToStop));
                 case STARVE -> cpuLimits.put(dose, throttle().limitTo(dose.percent()));
+                case HOG -> {
+                    hogs.put(dose, new CpuHog(node.process().orElseThrow().pid(), dose.millis()));
+                    count(Fault.HOG, true);
+                }
                 default -> setSwitch(dose.fault());
             }
         } catch (IOException e) {
@@ -78,6 +84,7 @@ final class FaultyMember {
             case PAUSE -> process.endPause();
             case CRASH, WIPE -> process.endOutage();
             case STARVE -> throttle().lift(Objects.requireNonNull(cpuLimits.remove(dose)));
+            case HOG -> Objects.requireNonNull(hogs.remove(dose)).close();
             case RESTART -> {
                 node.stop();
                 process.endOutage();
@@ -102,6 +109,7 @@ final class FaultyMember {
         if (throttle != null) {
             throttle.close();
         }
+        hogs.values().forEach(CpuHog::close);
         process.close();
     }
 

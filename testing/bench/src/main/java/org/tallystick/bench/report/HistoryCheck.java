@@ -81,6 +81,7 @@ public final class HistoryCheck {
             case MUTE,
                     CUT,
                     STARVE,
+                    HOG,
                     LOSE_PROPOSALS,
                     SLOW_HISTORY,
                     FEIGN_HEALTH,

@@ -57,7 +57,9 @@ public enum Fault {
     /** Fires for each heartbeat that accuses and misses all others, and each notice to a client that its member is missed. */
     SLANDER,
     /** They send heartbeats, which say that they vote, but no votes. Fires for each envelope kept from a peer. */
-    WITHHOLD_VOTES;
+    WITHHOLD_VOTES,
+    /** Another program takes turns with them on each of their cores, in bursts of so many milliseconds. Fires for each member. */
+    HOG;
 
     /** The fault that a workload's {@code do} names. */
     public static Fault named(String name) {
@@ -76,14 +78,14 @@ public enum Fault {
     }
 
     public boolean takesMillis() {
-        return this == SLOW_DISK || this == SLOW_HISTORY || this == CLOCK_AHEAD || this == DRAG;
+        return this == SLOW_DISK || this == SLOW_HISTORY || this == CLOCK_AHEAD || this == DRAG || this == HOG;
     }
 
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
             case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, CUT, STARVE, LOSE_PROPOSALS -> false;
-            case SLOW_HISTORY, SLOW_DISK, CLOCK_AHEAD -> false;
+            case SLOW_HISTORY, SLOW_DISK, CLOCK_AHEAD, HOG -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
             case FEIGN_HEALTH, FEIGN_TROUBLE, SLANDER, WITHHOLD_VOTES -> true;
         };
