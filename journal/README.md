@@ -36,7 +36,8 @@ Read these first.
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Amended by [work-moves-first](work-moves-first.md) |
 | [the-joint-view-change-under-attack](the-joint-view-change-under-attack.md) | With changes of keys and recoveries in the model, starts from the head hold, and one gap in the older way is closed. | Holds |
 | [work-moves-first](work-moves-first.md) | Under load only a failed leader's waiting work moves at once, and the compiler leaves no branch out. | Amended by [fixed-shares-for-recovery](fixed-shares-for-recovery.md) |
-| [fixed-shares-for-recovery](fixed-shares-for-recovery.md) | Serving history and changing views get fixed shares, a returning node fetches only its gap, and silent links are dialled anew. | Holds |
+| [fixed-shares-for-recovery](fixed-shares-for-recovery.md) | Serving history and changing views get fixed shares, a returning node fetches only its gap, and silent links are dialled anew. | Amended by [a-late-member](a-late-member.md) |
+| [a-late-member](a-late-member.md) | A late replica fetches nothing that waits in its inboxes, a returning one casts no partial votes, and a node steps down only when that pays. | Holds |
 | [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Amended by [waves-in-step](waves-in-step.md) and [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) |

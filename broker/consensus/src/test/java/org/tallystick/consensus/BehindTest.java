@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
@@ -130,7 +131,7 @@ class BehindTest {
     private void runWhileProposalsWait(long micros) {
         for (long waited = 0; waited < micros; waited += 10 * MILLISECOND) {
             behind.replica.setTime(group.now, group.wallMillis());
-            behind.replica.onProposalWaited(LEADER, 500 * MILLISECOND);
+            behind.replica.onWaited(LEADER, Lane.PROPOSALS, 500 * MILLISECOND);
             group.runFor(10 * MILLISECOND);
         }
     }

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** One member returns 50 MB behind in one partition, while another partition has a trickle. The times are simulated, and answers cost nothing. */
 class CatchUpPaceTest {
@@ -54,6 +60,100 @@ class CatchUpPaceTest {
         group.hosts.get(5).isUp = false;
         trickle(1_300 * MILLISECOND);
         assertThat(server.lacksQuorum()).isTrue();
+    }
+
+    @Test
+    void liarsThatSayThatTheyVoteAndDoNotHideNoLackOfAQuorum() {
+        Replica server = group.hosts.get(HOME).replica;
+        returning.sends = message -> !(message instanceof HistoryQuery);
+        List<MemoryGroup.Host> liars = group.hosts.subList(4, 6);
+        liars.forEach(liar -> liar.sends = message -> !(message instanceof Envelope));
+        trickle(2_200 * MILLISECOND);
+        assertThat(server.lacksQuorum()).isTrue();
+
+        liars.forEach(liar -> liar.sends = _ -> true);
+        group.runUntil(() -> !server.lacksQuorum());
+    }
+
+    /** The partition that trickles has no gap, so it could vote there. */
+    @Test
+    void whileItFetchesItCastsNoVoteUnlessTheQuorumNeedsIt() {
+        var votes = new ArrayList<Statement>();
+        returning.sends = message -> {
+            if (message instanceof Envelope envelope) {
+                envelope.statements().stream()
+                        .filter(Statement.Vote.class::isInstance)
+                        .forEach(votes::add);
+            }
+            return true;
+        };
+        group.hosts.forEach(host -> host.reaches = (to, message) -> {
+            if (message instanceof HistoryReply) {
+                group.after(100 * MILLISECOND, () -> host.deliver(to, message));
+            }
+            return !(message instanceof HistoryReply);
+        });
+        group.runFor(700 * MILLISECOND);
+        votes.clear();
+
+        trickle(1_000 * MILLISECOND);
+        assertThat(votes).isEmpty();
+        assertThat(returning.height(TRICKLING)).isEqualTo(group.hosts.get(HOME).height(TRICKLING));
+
+        group.hosts.subList(4, 6).forEach(host -> host.isUp = false);
+        trickle(600 * MILLISECOND);
+        assertThat(returning.height(BULKY)).isLessThan(missedHeight);
+        assertThat(group.hosts.get(HOME).height(TRICKLING)).isGreaterThan(25);
+        assertThat(votes).isNotEmpty();
+    }
+
+    @Test
+    void aPeerThatOwnsUpToStrainIsAskedLessOften() {
+        int strained = 3;
+        group.hosts.get(strained).syncMicros = 200 * MILLISECOND;
+        int[] asked = new int[7];
+        returning.isUp = false;
+        trickle(1_500 * MILLISECOND);
+        returning.isUp = true;
+        returning.reaches = (to, message) -> {
+            asked[to] += message instanceof HistoryQuery ? 1 : 0;
+            return true;
+        };
+
+        trickle(1_500 * MILLISECOND);
+
+        assertThat(returning.height(BULKY)).isEqualTo(missedHeight);
+        assertThat(asked[strained]).isPositive().isLessThan(asked[HOME] / 2);
+    }
+
+    @Test
+    void theLongestGapIsAskedForFirst() {
+        returning.isUp = false;
+        trickle(8_000 * MILLISECOND);
+        var queries = new ArrayList<HistoryQuery>();
+        returning.sends = message -> !(message instanceof HistoryQuery query && queries.add(query));
+        returning.isUp = true;
+
+        group.runUntil(() -> !queries.isEmpty());
+
+        assertThat(queries.getFirst().after()).map(Height::partition).containsExactly(TRICKLING, BULKY);
+    }
+
+    @Test
+    void whileAQuorumGoesOnWithoutItItAsksForNoView() {
+        var sent = new ArrayList<PeerMessage>();
+        returning.sends = message -> sent.add(message) && !(message instanceof HistoryQuery);
+        trickle(1_000 * MILLISECOND);
+        MemoryGroup.Host leader = group.hosts.get(LeaderSchedule.leader(TRICKLING, 0, 7));
+        leader.sends = message -> !(message instanceof Proposal);
+
+        trickle(3_000 * MILLISECOND);
+
+        assertThat(group.hosts.get(HOME).replica.viewOf(TRICKLING)).isPositive();
+        assertThat(sent.stream()
+                        .filter(Envelope.class::isInstance)
+                        .flatMap(message -> ((Envelope) message).statements().stream()))
+                .noneMatch(Statement.AskView.class::isInstance);
     }
 
     @Test

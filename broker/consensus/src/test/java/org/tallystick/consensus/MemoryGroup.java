@@ -365,6 +365,10 @@ final class MemoryGroup {
                         JournalRecord.Starts.settledUpTo(counter)));
     }
 
+    void after(long micros, Runnable action) {
+        events.add(new Event(now + micros, order++, action));
+    }
+
     void runFor(long micros) {
         long end = now + micros;
         runUntil(() -> now >= end);

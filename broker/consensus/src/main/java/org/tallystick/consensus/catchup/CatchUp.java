@@ -1,5 +1,7 @@
 package org.tallystick.consensus.catchup;
 
+import static org.tallystick.consensus.catchup.ClaimGrace.LEFT_TO_OTHERS_MICROS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +38,7 @@ import org.tallystick.ledger.wire.Standing;
  * since each of them holds its answers to a fixed share of its own time.
  */
 public final class CatchUp {
-    /** If a quorum has prepared the next batch, its certificate is probably on its way too. */
-    private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
-
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
-    private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
 
     /** Fewer batches are fetched with the gap. A peer has its head's certificate at hand, and must read and hash a bundle for any other. */
     private static final int LEAST_WORTH_KEEPING = 16;
@@ -58,6 +56,7 @@ public final class CatchUp {
     private final Peers peers;
     private final DiskState disk;
     private final List<HistorySource> sources;
+    private final ClaimGrace grace;
     private final StripeFetcher stripes;
     private final ResumePoints resumePoints;
     private long lastQueryId;
@@ -69,6 +68,7 @@ public final class CatchUp {
         this.core = core;
         this.peers = peers;
         this.disk = disk;
+        grace = new ClaimGrace(env, peers);
         resumePoints = new ResumePoints(env, core, peers);
         stripes = new StripeFetcher(env, () -> ++lastQueryId);
         sources = IntStream.range(0, env.seat().size())
@@ -82,6 +82,7 @@ public final class CatchUp {
         if (peers.fitness.unfit() != 0
                 && peers.standing() != Standing.CATCHING_UP
                 && !disk.isBehind()
+                && grace.unreadMicros() == 0
                 && source.isFree()
                 && source.tryPrompt()) {
             fetchFrom(peers.get(member));
@@ -141,27 +142,18 @@ public final class CatchUp {
             source.onAnswered(peer, helped ? replyBytes : 0, reply.ranges().size());
             for (Partition partition : awaited.partitions()) {
                 // What it has kept behind a gap is taken at the end of this turn, and must not be asked for meanwhile.
-                boolean isJoined = !peers.isCaughtUp() && keptAfter(partition) <= partition.certifiedHeight();
+                boolean isJoined = keptAfter(partition) <= partition.certifiedHeight();
                 Turns turn = turns.of(partition);
                 turn.reservedUntil = Math.min(turn.reservedUntil, env.now() + (isJoined ? 1 : 0));
             }
             // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
-            source.rest(
-                    lacksRoom
-                            ? HistorySource.REPLY_TIMEOUT_MICROS
-                            : helped ? sparedMicros(peer, replyBytes) : Lag.GRACE_MICROS);
+            long strainMicros = peers.lacksQuorum() ? 0 : peers.excessStrainMicros(peer);
+            long restMicros = helped ? HistorySource.sparedMicros(strainMicros, replyBytes) : Lag.GRACE_MICROS;
+            source.rest(lacksRoom ? HistorySource.REPLY_TIMEOUT_MICROS : restMicros);
             if (helped) {
                 fetch();
             }
         }
-    }
-
-    /** A peer that is short of CPU or disk has no share to spare, and a bare quorum waits for it. So the others supply the bulk. */
-    private long sparedMicros(Peer peer, long replyBytes) {
-        long micros = Math.min(4 * peers.excessStrainMicros(peer), Timings.SILENCE_MICROS);
-        return peers.lacksQuorum()
-                ? 0
-                : micros * Math.min(replyBytes, HistoryServer.REPLY_BYTES) / HistoryServer.REPLY_BYTES;
     }
 
     /**
@@ -238,9 +230,7 @@ public final class CatchUp {
             return false;
         }
         HistorySource source = sources.get(peer.member);
-        // An unfit peer may be frozen, starved or lying, and would keep a partition for its whole turn. So others go
-        // first.
-        long extraMicros = (peers.fitness.unfit() >> peer.member & 1) != 0 ? LEFT_TO_OTHERS_MICROS : 0;
+        long extraMicros = grace.extraMicros(peer);
         var asked = new ArrayList<Partition>();
         long reservationMicros = reservationMicros();
         Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
@@ -248,10 +238,10 @@ public final class CatchUp {
             peer.claims.putFirst(Catalog.GOVERNANCE_PARTITION, governance);
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
-            Partition partition = core.partitions().get(entry.getKey());
+            boolean isYoung = env.since(entry.getValue().since()) < extraMicros;
+            Partition partition = isYoung ? null : core.partitions().get(entry.getKey());
             if (partition != null
-                    && isDue(partition, entry.getValue(), extraMicros)
-                    && !isInInbox(partition, entry.getValue())
+                    && grace.isOver(partition, entry.getValue(), extraMicros)
                     && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
                 asked.add(partition);
@@ -270,8 +260,7 @@ public final class CatchUp {
                                     Objects.requireNonNull(peer.claims.get(partition.id))
                                             .latest())))
                     .toList();
-            boolean asksForGaps =
-                    !peers.isCaughtUp() && core.partitions().catalog().has(LevelRule.QUERIES_END_WITH_THE_GAP);
+            boolean asksForGaps = core.partitions().catalog().has(LevelRule.QUERIES_END_WITH_THE_GAP);
             List<Long> until =
                     asksForGaps ? asked.stream().map(CatchUp::endOfGap).toList() : List.of();
             env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, lastQueryId, after, until));
@@ -299,35 +288,6 @@ public final class CatchUp {
             kept++;
         }
         return kept < LEAST_WORTH_KEEPING ? Long.MAX_VALUE : height;
-    }
-
-    private boolean isDue(Partition partition, Peer.Claim claim, long extraMicros) {
-        return claim.height() > partition.certifiedHeight()
-                && env.since(claim.since()) >= graceMicros(partition) + extraMicros;
-    }
-
-    /**
-     * How long a missing certificate may still be on its way. None is expected from a leader that this node does not hear, or does not
-     * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
-     */
-    private long graceMicros(Partition partition) {
-        if ((peers.fitness.unfit() >> partition.leader() & 1) != 0) {
-            return 0;
-        }
-        Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();
-        boolean isInRound = next != null && next.isLocked() && next.leaf.height() <= partition.certifiedHeight() + 1;
-        return isInRound ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS;
-    }
-
-    /**
-     * Heartbeats overtake the proposals that wait for a busy replica. Fetching those batches would make it pay twice when it can
-     * least afford to. A gap shows that they are not on their way, and the wait has an end because a liar can flood its own lane.
-     */
-    private boolean isInInbox(Partition partition, Peer.Claim claim) {
-        return 2 * peers.get(partition.leader()).proposalWaitMicros(env.now()) >= Lag.GRACE_MICROS
-                && env.since(claim.since()) < HistorySource.REPLY_TIMEOUT_MICROS
-                && (partition.slots().isEmpty()
-                        || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);
     }
 
     /**

@@ -103,11 +103,17 @@ final class HistorySource {
         mostPartitions = isFull ? Math.min(2 * ranges, HistoryQuery.MAX_PARTITIONS) : HistoryQuery.MAX_PARTITIONS;
         boolean isWorthMore = (isFull || ranges == HistoryQuery.MAX_PARTITIONS) && tookMicros <= promptMicros(peer);
         // The time that its messages wait here is no distance.
-        long distanceMicros = Math.max(0, peer.roundTripMicros() - peer.proposalWaitMicros(clock.now()));
+        long distanceMicros = Math.max(0, peer.roundTripMicros() - peer.waits.ofProposalsMicros(clock.now()));
         // A near peer answers as fast as it can read, and further queries would only hold partitions back from the
         // others.
         long most = Math.min(1 + distanceMicros / (2 * Timings.TICK_MICROS), MAX_AT_ONCE);
         atOnce = isWorthMore ? (int) Math.min(atOnce + 1L, most) : 1;
+    }
+
+    /** A peer that is short of CPU or disk has no share to spare, and a bare quorum waits for it. So the others supply the bulk. */
+    static long sparedMicros(long excessStrainMicros, long replyBytes) {
+        long micros = Math.min(4 * excessStrainMicros, Timings.SILENCE_MICROS);
+        return micros * Math.min(replyBytes, HistoryServer.REPLY_BYTES) / HistoryServer.REPLY_BYTES;
     }
 
     void rest(long micros) {

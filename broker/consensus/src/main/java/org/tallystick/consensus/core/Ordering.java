@@ -15,6 +15,7 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
@@ -126,8 +127,11 @@ final class Ordering {
         var signed = new SignedVote(vote.leaves(), envelope.proofOf(index));
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
-        } else if (round.voteCount(vote.phase()).count(signed)) {
-            advance(round, round.slots);
+            return;
+        }
+        LeafSet moving = round.voteCount(vote.phase()).count(signed);
+        if (moving != null) {
+            advance(round, round.slotsOf(moving));
         }
     }
 
@@ -251,14 +255,18 @@ final class Ordering {
     private void advance(Round round, @Nullable Slot[] slots) {
         var proofs = new RoundProofs(round);
         VoteCount attests = round.voteCount(Phase.ATTEST);
-        if (round.lacksOwnVote(Phase.PREPARE)) {
+        boolean votes = vetoes.mayVote();
+        if (votes && round.lacksOwnVote(Phase.PREPARE)) {
             prepareEach(slots);
         }
-        if (round.lacksOwnVote(Phase.COMMIT) && round.voteCount(Phase.PREPARE).mayHave(quorum)) {
+        if (votes
+                && round.lacksOwnVote(Phase.COMMIT)
+                && round.voteCount(Phase.PREPARE).mayHave(quorum)) {
             shared.listener().beforeVoting(slots);
             commitEach(slots, proofs);
         }
-        if (round.lacksOwnVote(Phase.ATTEST)
+        if (votes
+                && round.lacksOwnVote(Phase.ATTEST)
                 && (round.voteCount(Phase.COMMIT).mayHave(quorum) || attests.mayHave(oneHonest))) {
             shared.listener().beforeVoting(slots);
             attestEach(slots);

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.env.Clock;
@@ -65,6 +66,17 @@ final class Round {
                     admitted.get(i),
                     partition == null || partition.checksSignatures);
         }
+    }
+
+    /** A member that is catching up votes for a few leaves at a time, and each such vote must not cost a look at all the others. */
+    @Nullable
+    Slot[] slotsOf(LeafSet leaves) {
+        return leaves.isAll()
+                ? slots
+                : IntStream.range(0, slots.length)
+                        .filter(leaves::contains)
+                        .mapToObj(i -> slots[i])
+                        .toArray(Slot[]::new);
     }
 
     VoteCount voteCount(Phase phase) {

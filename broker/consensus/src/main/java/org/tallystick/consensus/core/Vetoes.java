@@ -22,6 +22,9 @@ public interface Vetoes {
     /** Whether to store a batch that a quorum has committed without this replica. */
     boolean mayStore(Batch batch);
 
+    /** While it may not, the replica only takes what others certify. {@link Core#retryAll} must follow. */
+    boolean mayVote();
+
     /** Asks for a view that came before this time no longer count. */
     long oldestLiveAsk(Partition partition);
 

@@ -1,8 +1,10 @@
 package org.tallystick.consensus.core;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.SignedVote;
 
 /** The votes of one phase on one bundle. Nearly every vote is for all its leaves, and is then counted once for all. */
@@ -32,32 +34,34 @@ final class VoteCount {
         return Integer.bitCount(forAll) >= quorum;
     }
 
-    /** Counts a member once for each leaf that it supports. Returns true if some leaf has just got the votes to move. */
-    boolean count(SignedVote vote) {
+    /** Counts a member once for each leaf that it supports. Returns the leaves that have just got the votes to move, or null for none. */
+    @Nullable
+    LeafSet count(SignedVote vote) {
         int member = 1 << vote.signer();
         if ((forAll & member) != 0) {
-            return false;
+            return null;
         }
         if (forSome == null && vote.leaves().isAll()) {
             forAll |= member;
             votes.add(vote);
-            return isThreshold(Integer.bitCount(forAll));
+            return isThreshold(Integer.bitCount(forAll)) ? LeafSet.ALL : null;
         }
         int[] byLeaf = forSome != null ? forSome : new int[leaves];
         forSome = byLeaf;
         boolean isNews = false;
-        boolean mayMove = false;
+        var moving = new BitSet();
         for (int i = 0; i < leaves; i++) {
             if ((byLeaf[i] & member) == 0 && vote.leaves().contains(i)) {
                 byLeaf[i] |= member;
                 isNews = true;
-                mayMove |= isThreshold(votesFor(i));
+                moving.set(i, isThreshold(votesFor(i)));
             }
         }
         if (isNews) {
             votes.add(vote);
         }
-        return mayMove;
+        forAll |= vote.leaves().isAll() ? member : 0;
+        return moving.isEmpty() ? null : LeafSet.of(moving, leaves);
     }
 
     void forget(int signer) {

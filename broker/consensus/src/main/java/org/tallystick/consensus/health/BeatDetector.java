@@ -63,23 +63,27 @@ public final class BeatDetector {
     void update(long elapsedMicros, long quorumHeardAt) {
         for (Peer peer : usual.others()) {
             peer.gaps.age(elapsedMicros);
+            peer.shortGaps.age(elapsedMicros);
             long overdueMicros = overdueMicros(peer, quorumHeardAt);
             // Only a gap that has ended counts, or two frozen members would lend any third one's last pause their
             // weight.
-            peer.gaps.add(
-                    overdueMicros < peer.overdueMicros ? Math.min(peer.overdueMicros, Timings.MAX_DISTANCE_MICROS) : 0);
+            long endedMicros = overdueMicros < peer.overdueMicros ? peer.overdueMicros : 0;
+            peer.gaps.add(Math.min(endedMicros, Timings.MAX_DISTANCE_MICROS));
+            peer.shortGaps.add(endedMicros < Timings.MAX_DISTANCE_MICROS ? endedMicros : 0);
             peer.overdueMicros = overdueMicros;
         }
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
         // A gap is last seen half a tick before its end, on average.
         long gapMicros = usual.ofMoreThanF(peer -> peer.gaps.micros()) + Timings.TICK_MICROS / 2;
         long usualMicros = Math.max(2 * gapMicros, usual.expectedMicros());
-        long allowedMicros = Math.max(Timings.MISSED_MICROS, usualMicros);
         long before = doubted;
         missed = 0;
         doubted = 0;
         nextMissAt = Long.MAX_VALUE;
         for (Peer peer : usual.others()) {
+            // A busy host pauses its member again and again, and each pause is over before a new leader could help.
+            long ownMicros = Math.min(peer.shortGaps.micros() * 3 / 2, Timings.MAX_DISTANCE_MICROS);
+            long allowedMicros = Math.max(Math.max(Timings.MISSED_MICROS, usualMicros), ownMicros);
             boolean isIgnored = ignoredAt[peer.member] >= peer.heardAt;
             missed |= isIgnored || peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;

@@ -36,7 +36,8 @@ public final class LeaderFitness {
         countAccusers();
         isQuorumVoting = env.seat()
                         .seats()
-                        .filter(member -> peers.isVoting(member) && !isQuiet(member))
+                        .filter(member ->
+                                peers.isVoting(member) && !isQuiet(member) && !peers.get(member).withholdsVotes)
                         .count()
                 >= env.seat().quorum();
         absent = 0;

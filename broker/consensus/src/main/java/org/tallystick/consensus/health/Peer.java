@@ -44,6 +44,7 @@ public final class Peer {
     // For how long it is silent beyond what it owes, and has lately been.
     long overdueMicros;
     final RecentPeak gaps = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
+    final RecentPeak shortGaps = new RecentPeak(Timings.PROBATION_MICROS);
 
     /** What was sent to it before then may have been lost. */
     long backInTouchAt = Clock.NEVER;
@@ -118,10 +119,10 @@ public final class Peer {
 
     long claimsSortedAt = Clock.NEVER;
 
-    /** How long its last proposal waited for this replica's thread, and when that was. */
-    private long proposalWaitMicros;
+    public final InboxWaits waits = new InboxWaits();
 
-    private long proposalReadAt = Clock.NEVER;
+    /** True while it says that it votes, and none of its votes have come for a second in which those of more than f others have. */
+    boolean withholdsVotes;
 
     Peer(int member) {
         this.member = member;
@@ -147,16 +148,6 @@ public final class Peer {
     /** The round trip as far as it is known now. Behind a backlog the next heartbeat comes late, and the time until then is part of it. */
     long presentRoundTripMicros(long now, long heartbeatMicros) {
         return lastRoundTripMicros + Math.max(0, now - heartbeatAt - heartbeatMicros);
-    }
-
-    public void onProposalWaited(long micros, long now) {
-        proposalWaitMicros = micros;
-        proposalReadAt = now;
-    }
-
-    /** While any of its proposals wait, one is read in nearly every turn. */
-    public long proposalWaitMicros(long now) {
-        return now - proposalReadAt < Lag.GRACE_MICROS ? proposalWaitMicros : 0;
     }
 
     boolean isLeaving() {

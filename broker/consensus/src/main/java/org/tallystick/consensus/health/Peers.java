@@ -145,13 +145,13 @@ public final class Peers {
     }
 
     /**
-     * True if too few are left to certify anything, by their own word or their silence. Being late is not enough. Only this lifts the
+     * True if too few are left to certify anything, by their own word, their silence or the want of their votes. Being late is not enough. Only this lifts the
      * limits on catching up, since there is no live work then.
      */
     public boolean lacksQuorum() {
         int voting = 0;
         for (int member = 0; member < env.seat().size(); member++) {
-            voting += isVoting(member) || hasSteppedDown(member) ? 1 : 0;
+            voting += (isVoting(member) || hasSteppedDown(member)) && !get(member).withholdsVotes ? 1 : 0;
         }
         return voting < env.seat().quorum();
     }
@@ -164,6 +164,11 @@ public final class Peers {
     /** How much more the peer says that its disk and processor delay a slice than those of f + 1 peers do. */
     public long excessStrainMicros(Peer peer) {
         return Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+    }
+
+    /** See {@link UsualDelay#inboxWaitMicros}. */
+    public long inboxWaitMicros() {
+        return usual.inboxWaitMicros();
     }
 
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
@@ -209,7 +214,13 @@ public final class Peers {
         if (isCaughtUp() && !wasCaughtUp) {
             timeout.onCaughtUp();
         }
-        shortage.update(isCaughtUp(), beats.isSelfMissedByAQuorum());
+        long fitOthers = others.stream()
+                .filter(peer -> isVoting(peer.member) && !fitness.isQuiet(peer.member))
+                .count();
+        shortage.update(
+                isCaughtUp(),
+                beats.isSelfMissedByAQuorum(),
+                fitOthers >= env.seat().quorum());
         Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
         hasSelfSteppedDown = isCaughtUp() && shortage.isAwayButVotes() && remembersItsVotes && !refusesToLead;

@@ -36,15 +36,24 @@ public final class Shortage {
         this.usual = usual;
     }
 
-    /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
-    void update(boolean isCaughtUp, boolean isMissedByAQuorum) {
-        long excessMicros = backlogMicros() - 2 * usual.sharedStrainMicros() - Timings.TICK_MICROS;
+    /**
+     * What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. A change of
+     * leader holds messages up too, so it takes a backlog that outweighs that to step down, and far less to stay away.
+     *
+     * @param isSpare whether a quorum of the others is fit. Otherwise every message waits for this node whoever leads, and so would the changes
+     */
+    void update(boolean isCaughtUp, boolean isMissedByAQuorum, boolean isSpare) {
+        long sharedMicros = 2 * usual.sharedStrainMicros();
+        // A long round trip alone may be distance, and late turns alone do no harm while the node keeps up.
+        long excessMicros = Math.min(strain.cpuMicros(), backlogMicros()) - sharedMicros - Timings.TICK_MICROS;
+        boolean isWorthIt =
+                disk.isBehind() || (isSpare && backlogMicros() > sharedMicros + Timings.LEADER_STALL_MICROS);
         long toleratedMicros = disk.isBehind()
                 ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
                 : Timings.SHORTAGE_MICROS - BACKLOGS_PER_SLICE * excessMicros;
         if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0)) {
             copedAt = env.now();
-        } else if (isShort() || env.since(copedAt) > toleratedMicros) {
+        } else if (isShort() || (isWorthIt && env.since(copedAt) > toleratedMicros)) {
             if (!isShort()) {
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
@@ -62,17 +71,13 @@ public final class Shortage {
         }
     }
 
-    /**
-     * How long its peers' messages wait here for want of CPU. A long round trip alone may be distance, and late turns alone do no harm
-     * while the node keeps up.
-     */
+    /** How long its peers' messages wait for it. */
     private long backlogMicros() {
         long roundTrip = usual.highest(
                 env.seat().quorum() - 1,
                 peer -> peer.presentRoundTripMicros(env.now(), env.tuning().heartbeatMicros()));
         // Heartbeats overtake proposals, so the round trip may not show that those wait.
-        long proposalWait = usual.highest(env.seat().maxFaulty() + 1, peer -> peer.proposalWaitMicros(env.now()));
-        return Math.min(strain.cpuMicros(), Math.max(roundTrip, proposalWait));
+        return Math.max(roundTrip, usual.inboxWaitMicros());
     }
 
     /**

@@ -16,7 +16,7 @@ import org.tallystick.ledger.governance.Catalog;
 /**
  * Finds the peers that say that they vote, and yet <em>trail</em>: their votes do not arrive while those of more than f others do, or they
  * lack batches that it has had for seconds. Heartbeats are small, and pass where batches do not. It is for operators, who must not stop
- * another member then. No rule of the protocol goes by it.
+ * another member then. It also tells {@link Peers#lacksQuorum} whose votes do not come at all.
  */
 public final class Turnout {
     private static final long LOOK_MICROS = 1_000_000;
@@ -77,6 +77,7 @@ public final class Turnout {
         OfMember record = records.get(sender);
         if (message instanceof Envelope envelope && !record.hasVoted) {
             record.hasVoted = envelope.statements().stream().anyMatch(Statement.Vote.class::isInstance);
+            peers.get(sender).withholdsVotes &= !record.hasVoted;
         }
     }
 
@@ -126,6 +127,7 @@ public final class Turnout {
             boolean saysThatItVotes = peers.isVoting(peer.member) && peer.hasRoom;
             boolean isMissed = saysThatItVotes && haveOthersVoted && !record.hasVoted;
             record.looksWithoutAVote = isMissed ? record.looksWithoutAVote + 1 : 0;
+            peer.withholdsVotes = isMissed;
             if (!saysThatItVotes) {
                 aim(record, List.of(), 0);
             } else if (hasReachedItsTarget(record)) {

@@ -68,6 +68,11 @@ public final class UsualDelay {
         return sharedStrainMicros;
     }
 
+    /** How far this replica is behind with its own inboxes. A liar can fill only its own. */
+    long inboxWaitMicros() {
+        return ofMoreThanF(peer -> peer.waits.longestMicros(env.now()));
+    }
+
     long ofMoreThanF(ToLongFunction<Peer> measure) {
         return highest(env.seat().maxFaulty() + 1, measure);
     }
