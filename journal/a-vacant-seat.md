@@ -43,6 +43,8 @@ The two verifiers agreed on 106,408 damaged, forged and crafted files, in which 
 | Change `owner`, and nothing else | An encrypted topic's keys are bound to its owner's name. Its readers would have lost its history, and the heir, which a quorum chooses, could have handed out keys. A gateway would have hidden the topic, since its name would no longer be its owner's. |
 | **A topic has a creator and an owner** | Chosen. Keys and the namespace go by the creator for ever. Limits and the owner's own affairs go to the heir. |
 
+A guest's excerpt of the catalog was written at the same time, and had only the owner. Its gateway would have taken an inherited topic for a common one and hidden it, so the excerpt names both.
+
 So nobody can publish to a former member's encrypted topic again. That is the price of no secret resting on a quorum.
 
 ## A client's quorum falls
@@ -76,5 +78,6 @@ The promise check's `resizes` grows four members to ten and lets six leave, with
 |---|---|
 | To six and back, `seed=1` | It failed, because the liar's own rogue app crashed on the vacant seat's key. The checker found nothing else in 101,378 acknowledgements. |
 | `seed=74616` | It reached ten members and went back to eight, through a recovery, and then **failed**. Two liars were flooding and had fallen behind, so the quorum took all six others, and one of those missed one round of questions of 2 s. `tally propose leave` then said that the last change was not complete, which was false. A refusal now stands only after four rounds, and names those that were silent. The run was stopped there, so the checker never judged it. |
+| `seed=76379 groups=2 rate=100`, with all twelve resizes and none of the common steps | **It passed**, with seven power cuts of all members, a founder among the leavers, and one leaver that was gone. 214,355 publishes were acknowledged, and 501,546 messages read back. No publish of the library failed. Kafka's impatient producer gave up on 1,709 records. The longest wait was 33 s, after a power cut. |
 
 The demo got a step, since it has five members running and one proven liar at just the right moment. The whole tour took 31 s on the crowded machine.
