@@ -79,10 +79,9 @@ class GuestsTest extends SevenMemberStory {
 
     @Test
     void norOnceItHasExpired() {
-        // A liar names the governance height of the last batch, and must not be caught out by an old one.
-        exchange.runFor(SECOND);
-        guestPublishes();
         exchange.runFor((LIFE_MILLIS + 31_000) * World.MILLISECOND);
+        // A liar names the governance height of the last batch, and must not be caught out by an old one.
+        publishAndWait("first");
 
         assertThat(smuggle()).hasMessageContaining("expired at");
     }
