@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.tallystick</groupId>
   <artifactId>tallystick</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Tallystick</name>
   <description>A message broker that rival organizations run together.</description>

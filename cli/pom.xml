@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.tallystick</groupId>
     <artifactId>tallystick</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tallystick-cli</artifactId>
   <description>The tally command.</description>

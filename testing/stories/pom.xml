@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.tallystick</groupId>
     <artifactId>tallystick</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallystick-stories</artifactId>
