@@ -669,6 +669,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ci-1601](bug-ci-1601.md) | CI-1601: `tally cache` took minutes on a busy machine |
 | [bug-ci-1602](bug-ci-1602.md) | CI-1602: no test caught one of the planted bugs |
 | [bug-ci-1603](bug-ci-1603.md) | CI-1603: a moment without a quorum failed the batch of a producer from long ago |
+| [bug-ci-1801](bug-ci-1801.md) | CI-1801: a publisher kept a growth that a recovery had lost |
+| [bug-ci-1802](bug-ci-1802.md) | CI-1802: the console's tour found no slice that had waited for the frozen leader |
 | [bug-ci-1604](bug-ci-1604.md) | CI-1604: a gateway that died just after a first refusal let the waiting consumer in |
 | [bug-gw-903](bug-gw-903.md) | GW-903: a Kafka client did not go on while the holding gateway was cut off |
 | [bug-core-802](bug-core-802.md) | An empty node could still be fed a lost branch, because it counted itself (CORE-802) |

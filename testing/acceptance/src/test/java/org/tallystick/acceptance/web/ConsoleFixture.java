@@ -7,11 +7,15 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.Governance;
 import org.tallystick.client.Publisher;
@@ -23,6 +27,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.faults.FaultyExchange;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.governance.Access;
@@ -31,6 +36,7 @@ import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -131,6 +137,31 @@ final class ConsoleFixture implements AutoCloseable {
             }
         };
         var _ = ticker.scheduleWithFixedDelay(tick, 0, 20, TimeUnit.MILLISECONDS);
+    }
+
+    /** Customs times only a sample of its slices, and of the usual traffic just a few wait for a frozen leader. */
+    void freezeWithSlicesWaitingFor(int leader) {
+        TallyClient client = app(0, "night-shift");
+        Topic topic = client.topic("releases").join();
+        Map<Integer, Long> views = Objects.requireNonNull(
+                        client.status(true).join().getFirst().status())
+                .views();
+        List<OutgoingMessage> messages = IntStream.range(0, PARTITIONS_PER_TOPIC)
+                .filter(index -> exchange.roster()
+                                .generation()
+                                .leader(topic.partitionId(index), views.getOrDefault(topic.partitionId(index), 0L))
+                        == leader)
+                .limit(40)
+                .mapToObj(index ->
+                        OutgoingMessage.ofText("releases", "container MSKU0").withPartition(index))
+                .toList();
+        Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+        messages.stream().map(publisher::send).toList().forEach(CompletableFuture::join);
+        exchange.begin(Fault.PAUSE, leader);
+        for (int i = 0; i < messages.size(); i++) {
+            OutgoingMessage message = messages.get(i);
+            var _ = ticker.schedule(() -> publisher.send(message), 2L * i, TimeUnit.MILLISECONDS);
+        }
     }
 
     /** With the insurer's own approval, four more make a quorum. */

@@ -70,7 +70,7 @@ class ConsoleTest {
                             folder.toString()),
                     Map.of(
                             "pass the proposal", consoleFixture::passTheOpenProposal,
-                            "freeze shipping-line", () -> exchange.begin(Fault.PAUSE, SHIPPING_LINE),
+                            "freeze shipping-line", () -> consoleFixture.freezeWithSlicesWaitingFor(SHIPPING_LINE),
                             "make second-bank lie", () -> exchange.begin(Fault.EQUIVOCATE, SECOND_BANK),
                             "kill customs", () -> exchange.begin(Fault.CRASH, 0)));
 

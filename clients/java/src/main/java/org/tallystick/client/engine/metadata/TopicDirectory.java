@@ -743,7 +743,16 @@ public final class TopicDirectory {
         }
         // A copy of the log that lags takes no partition away. One that shows a growth to be lost does.
         TopicLayout grown = grown(topic);
-        return use(isLost(grown) || catalog.isLost(grown.lastPlacement().firstPartition()) ? topic : grown);
+        return use(isLost(grown) || hasLostItsLastPlacement(grown, catalog) ? topic : grown);
+    }
+
+    /** The log shows a loss only once it has gone on after the recovery. The recovery's own bases show it at once. */
+    private boolean hasLostItsLastPlacement(TopicLayout topic, Catalog catalog) {
+        int partition = topic.lastPlacement().firstPartition();
+        PlacementProof proof = receipts.proofOf(partition);
+        return catalog.isLost(partition)
+                || (proof != null
+                        && trusted.mayBeLost(proof.checkpoint().batch().certificate()));
     }
 
     private TopicLayout use(TopicLayout topic) {
