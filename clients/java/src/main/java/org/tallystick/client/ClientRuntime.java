@@ -7,6 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
@@ -25,6 +27,7 @@ public final class ClientRuntime implements AutoCloseable {
 
     private final Transport transport;
     private final List<SharedTimers> timers;
+    private final AtomicInteger connections = new AtomicInteger();
     private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
     public ClientRuntime(int threads) {
@@ -56,7 +59,20 @@ public final class ClientRuntime implements AutoCloseable {
         return connect(identity, RosterMemory.NONE, options, false);
     }
 
+    /**
+     * The same for one of a few busy clients. Its connections are dealt to the other threads, which decrypt and hash what arrives. That
+     * leaves its own thread about half of the work, and costs each frame a hop between threads.
+     */
+    public TallyClient connectSpread(ClientProfile profile, ClientOptions options) {
+        return connect(identityOf(profile), profile.rosterMemory(), homedBy(profile, options), false, true);
+    }
+
     TallyClient connect(Identity identity, RosterMemory memory, ClientOptions options, boolean ownsRuntime) {
+        return connect(identity, memory, options, ownsRuntime, ownsRuntime);
+    }
+
+    private TallyClient connect(
+            Identity identity, RosterMemory memory, ClientOptions options, boolean ownsRuntime, boolean isSpread) {
         if (!identity.credential().app().keys().equals(identity.keys().publicKeys())
                 || !identity.credential().isValidIn(identity.roster())) {
             throw new ClientException(
@@ -65,10 +81,11 @@ public final class ClientRuntime implements AutoCloseable {
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
         Loop loop = transport.nextLoop();
-        Loop sockets = ownsRuntime ? transport.nextLoop() : loop;
+        boolean ownsSockets = !isSpread || transport.loops().size() == 1;
+        Supplier<Loop> sockets = ownsSockets ? () -> loop : () -> nextLoopBeside(loop);
         var driver = new EngineDriver(
                 timers.get(loop.index()),
-                sockets.equals(loop),
+                ownsSockets,
                 (itself, proofs) -> new TlsNetwork(
                         transport,
                         sockets,
@@ -80,6 +97,13 @@ public final class ClientRuntime implements AutoCloseable {
         var client = new TallyClient(this, ownsRuntime, identity, driver);
         clients.add(client);
         return client;
+    }
+
+    /** Connections take turns of their own, so that clients still come to the threads in turn. */
+    private Loop nextLoopBeside(Loop own) {
+        List<Loop> loops = transport.loops();
+        return loops.get(
+                (own.index() + 1 + Math.floorMod(connections.getAndIncrement(), loops.size() - 1)) % loops.size());
     }
 
     static Identity identityOf(ClientProfile profile) {

@@ -16,6 +16,10 @@ public record LinkLimits(int maxInboundFrameBytes, int writableBytes, int maxQue
     public static final LinkLimits CLIENT =
             new LinkLimits(Limits.MAX_FRAME_BYTES, Limits.MIB, 64 * Limits.MIB, Duration.ofSeconds(10));
 
+    public LinkLimits withMaxQueuedBytes(int bytes) {
+        return new LinkLimits(maxInboundFrameBytes, writableBytes, bytes, handshakeTimeout);
+    }
+
     public LinkLimits withHandshakeTimeout(Duration timeout) {
         return new LinkLimits(maxInboundFrameBytes, writableBytes, maxQueuedBytes, timeout);
     }

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -27,6 +29,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
@@ -78,6 +81,42 @@ class ClientLibraryTest {
 
     private static Failure failureOf(CompletableFuture<?> future) {
         return ((ClientException) future.handle((value, error) -> error).join()).failure();
+    }
+
+    @Test
+    void manyPublishersOfOneClientMayHaveMoreUnderWayThanAConnectionQueues() {
+        var changes = new ConcurrentLinkedQueue<MemberChange>();
+        try (TallyClient client = clientWithTopic("crowded", ClientOptions.DEFAULT.withListener(changes::add))) {
+            var message = OutgoingMessage.of("crowded", new byte[1_000_000]);
+            List<Publisher> publishers = Stream.generate(() -> client.newPublisher(PublisherOptions.DEFAULT))
+                    .limit(48)
+                    .toList();
+            publishers.forEach(publisher ->
+                    publisher.send(OutgoingMessage.of("crowded", new byte[1])).join());
+            client.disconnect();
+            List<CompletableFuture<Receipt>> receipts = publishers.stream()
+                    .flatMap(publisher ->
+                            Stream.generate(() -> publisher.send(message)).limit(4))
+                    .toList();
+            client.reconnect();
+            while (((ControlState.Sending) publishers
+                                            .getLast()
+                                            .controls()
+                                            .join()
+                                            .getFirst())
+                                    .unansweredBytes()
+                            == 0
+                    && !receipts.getLast().isDone()) {
+                Thread.onSpinWait();
+            }
+            // A new connection is given all that is unanswered, about 100 MB, in one go.
+            client.disconnect();
+            client.reconnect();
+
+            assertThat(CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new)))
+                    .succeedsWithin(Duration.ofSeconds(100));
+            assertThat(changes).noneMatch(change -> change.reason() == MemberChange.Reason.DOWN);
+        }
     }
 
     @Test

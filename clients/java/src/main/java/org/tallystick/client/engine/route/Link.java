@@ -20,6 +20,7 @@ import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.client.model.Message;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
@@ -29,6 +30,8 @@ import org.tallystick.ledger.wire.ToNode;
 /** One connection to one member, and the questions that wait for its answer. */
 public final class Link implements Network.Receiver {
     private static final int MAX_OPEN_QUESTIONS = 64;
+
+    private static final long MAX_UNREAD_BYTES = 64L * Limits.MIB;
 
     /** A node still sends the few reads that it had begun when the credit ran out. */
     private static final int MAX_OVERDRAFTS = 8;
@@ -335,6 +338,18 @@ public final class Link implements Network.Receiver {
             unsent.add(message);
         } else if (!isClosed && connection != null) {
             connection.send(message);
+            giveUpIfUnread();
+        }
+    }
+
+    /**
+     * P8: a new link is given all unanswered slices at once, however many publishers the client has. So only what lies beyond those
+     * and their resends shows a member that has stopped reading.
+     */
+    private void giveUpIfUnread() {
+        long beyondBytes = connection.queuedBytes() - MAX_UNREAD_BYTES;
+        if (beyondBytes > 0 && beyondBytes > 2 * route.bytesInFlight()) {
+            scheduler.later(() -> fail(Reason.DOWN, "it does not read what it is sent"));
         }
     }
 

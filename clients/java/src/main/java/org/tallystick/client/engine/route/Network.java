@@ -27,6 +27,11 @@ public interface Network {
     interface Connection {
         void send(ToNode message);
 
+        /** What has been sent, and still waits in this process. It is the engine that bounds it. */
+        default long queuedBytes() {
+            return 0;
+        }
+
         /** The engine ignores whatever the receiver is told after this. */
         void close();
     }
