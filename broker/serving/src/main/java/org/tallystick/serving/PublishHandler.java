@@ -41,6 +41,7 @@ final class PublishHandler {
 
     private int forgeries;
     private boolean isPaused;
+    private long pongDueMicros = Long.MIN_VALUE;
 
     PublishHandler(Session session, AppId app) {
         this.session = session;
@@ -72,7 +73,10 @@ final class PublishHandler {
         isPaused = pauses;
         session.setPaused(pauses);
         if (pauses) {
-            shard.thread.schedule(NodeDurations.QUIET_MICROS, this::whilePaused);
+            // A long queue may drain in a moment, and only a few connections can have one.
+            shard.thread.schedule(
+                    shard.admission.isLong(admissionQueue) ? NodeDurations.TURN_MICROS : NodeDurations.QUIET_MICROS,
+                    this::whilePaused);
         }
     }
 
@@ -80,7 +84,9 @@ final class PublishHandler {
     private void whilePaused() {
         if (!session.isClosed()) {
             setPaused(shard.admission.isBackedUp(admissionQueue));
-            if (session.isWritable()) {
+            shard.readClock();
+            if (session.isWritable() && shard.nowMicros >= pongDueMicros) {
+                pongDueMicros = shard.nowMicros + NodeDurations.QUIET_MICROS;
                 session.send(new ToClient.Pong(0));
                 shard.settle();
             }

@@ -66,6 +66,24 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aConnectionIsReadAgainAsSoonAsItsLongQueueHasShrunk() {
+        node.honoursDelays = true;
+        bytesPerMicro = 1000;
+        FakeClient busy = node.connect(node.bank);
+        for (int sequence = 0; !busy.isPaused; sequence++) {
+            busy.publish(
+                    node.slice(node.bank, node.bank.keys().signing(), HEALTHY, sequence, List.of(new byte[500_000])));
+        }
+
+        for (int millis = 0; millis < 50; millis++) {
+            runFor(MILLIS);
+        }
+
+        assertThat(gauge("waiting-bytes")).isZero();
+        assertThat(busy.isPaused).isFalse();
+    }
+
+    @Test
     void aFloodThatComesThroughEveryNodeLosesItsBurstAtOnce() {
         new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         runFor(SECONDS);

@@ -109,6 +109,9 @@ final class FakeNode implements ServingHost, ShardThread {
     long namedHeight;
 
     long timeMillis;
+    /** Otherwise every timer rings at the next step. */
+    boolean honoursDelays;
+
     long nowMicros;
 
     private final Random random = new Random(1);
@@ -463,7 +466,14 @@ final class FakeNode implements ServingHost, ShardThread {
 
     @Override
     public void schedule(long delayMicros, Runnable task) {
-        timers.add(task);
+        long dueMicros = honoursDelays ? nowMicros + delayMicros : 0;
+        timers.add(() -> {
+            if (nowMicros < dueMicros) {
+                schedule(dueMicros - nowMicros, task);
+            } else {
+                task.run();
+            }
+        });
     }
 
     @Override
