@@ -60,23 +60,51 @@ final class TextInput extends InputStream {
         return length;
     }
 
+    /** Most text is ASCII, which needs no decoder. */
     private void requireText(byte[] bytes, int from, int length, boolean isEnd) {
+        int end = from + length;
+        int at = from;
+        if (!unfinished.hasRemaining()) {
+            while ((at = skipPrintableAscii(bytes, at, end)) < end && bytes[at] >= 0) {
+                take((char) bytes[at++]);
+            }
+        }
+        if (at < end || unfinished.hasRemaining()) {
+            decode(bytes, at, end - at, isEnd);
+        }
+    }
+
+    private static int skipPrintableAscii(byte[] bytes, int from, int end) {
+        int at = from;
+        while (at < end && bytes[at] >= ' ') {
+            at++;
+        }
+        return at;
+    }
+
+    private void decode(byte[] bytes, int from, int length, boolean isEnd) {
         unfinished = ByteBuffer.allocate(unfinished.remaining() + length)
                 .put(unfinished)
                 .put(bytes, from, length)
                 .flip();
         CharBuffer text = CharBuffer.allocate(unfinished.remaining());
         boolean isMalformed = decoder.reset().decode(unfinished, text, isEnd).isError();
-        for (text.flip(); text.hasRemaining(); ) {
-            char c = text.get();
-            if (c < ' ' && ALLOWED_CONTROLS.indexOf(c) < 0) {
-                throw notText();
+        char[] characters = text.array();
+        for (int i = 0; i < text.position(); i++) {
+            if (characters[i] < ' ') {
+                take(characters[i]);
             }
-            lineNumber += c == '\n' ? 1 : 0;
         }
         if (isMalformed) {
             throw notText();
         }
+    }
+
+    private void take(char control) {
+        if (ALLOWED_CONTROLS.indexOf(control) < 0) {
+            throw notText();
+        }
+        lineNumber += control == '\n' ? 1 : 0;
     }
 
     private CommandException notText() {
