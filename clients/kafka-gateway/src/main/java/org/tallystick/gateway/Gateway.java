@@ -56,7 +56,7 @@ public final class Gateway implements AutoCloseable {
                 new ServedApps.Surroundings(
                         options.advertisedAt(listener.port()),
                         options.listen().getHostString() + ":" + listener.port() + " on " + hostName(),
-                        profile -> runtime.connect(profile, ClientOptions.DEFAULT),
+                        profile -> runtime.connectSpread(profile, ClientOptions.DEFAULT),
                         listener::nextThread,
                         listener::freeMemoryBytes));
         this.probes = new PeerProbes(apps.peers());

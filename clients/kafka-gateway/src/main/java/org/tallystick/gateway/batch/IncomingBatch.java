@@ -44,6 +44,7 @@ import org.tallystick.ledger.log.Limits;
  * @param refusal why not. Its producer may send it again under the same numbers, whole or split, so those still count
  * @param mayChange whether its client may have sent these records before with other timestamps, or to other partitions
  * @param sources one for each of the contents
+ * @param checksums likewise, for {@link RecentBatches}. They are made on the connection's thread, which has just read the records
  */
 public record IncomingBatch(
         long producerId,
@@ -54,7 +55,8 @@ public record IncomingBatch(
         ClientSoftware sender,
         @Nullable ApiException refusal,
         boolean mayChange,
-        List<CopySource> sources) {
+        List<CopySource> sources,
+        int[] checksums) {
     /** Bounds what a few compressed bytes can unpack to. */
     public static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
@@ -88,12 +90,14 @@ public record IncomingBatch(
                 sender,
                 refusal,
                 sender.mayChangeARetry(),
-                Collections.nCopies(contents.size(), CopySource.UNKNOWN));
+                Collections.nCopies(contents.size(), CopySource.UNKNOWN),
+                RecentBatches.checksumsOf(contents));
     }
 
     public IncomingBatch from(UnnamedLibrary library) {
         return library == UnnamedLibrary.PYTHON
-                ? new IncomingBatch(producerId, epoch, firstSequence, contents, bytes, sender, refusal, false, sources)
+                ? new IncomingBatch(
+                        producerId, epoch, firstSequence, contents, bytes, sender, refusal, false, sources, checksums)
                 : this;
     }
 
@@ -242,7 +246,8 @@ public record IncomingBatch(
                 sender,
                 null,
                 sender.mayChangeARetry(),
-                sources);
+                sources,
+                RecentBatches.checksumsOf(contents));
     }
 
     /**

@@ -32,9 +32,9 @@ public final class RecentBatches {
             this.freeBytes = bytes;
         }
 
-        public void note(RecentBatches holder, long position, List<Content> contents) {
+        public void note(RecentBatches holder, long position, int[] checksums) {
             freeBytes += holder.bytes();
-            holder.add(position, checksumsOf(contents));
+            holder.add(position, checksums);
             freeBytes -= holder.bytes();
             holders.addLast(holder);
             while (freeBytes < 0) {

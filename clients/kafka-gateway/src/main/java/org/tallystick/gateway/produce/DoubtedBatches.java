@@ -76,7 +76,7 @@ final class DoubtedBatches {
             countedEpoch = batch.epoch();
             return;
         }
-        int[] checksums = RecentBatches.checksumsOf(batch.contents());
+        int[] checksums = batch.checksums();
         boolean isOldest = counted.end() == 0 || batch.firstSequence() == 0;
         if (!isOldest || counted.holdsBeginningOf(checksums, counted.end())) {
             return;

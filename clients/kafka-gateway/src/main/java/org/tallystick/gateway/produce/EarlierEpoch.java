@@ -183,7 +183,7 @@ final class EarlierEpoch {
      * @param endPosition the records below it have been trimmed
      */
     private void requireNotTrimmed(Sought sought, long endPosition) {
-        int[] checksums = RecentBatches.checksumsOf(sought.batch.contents());
+        int[] checksums = sought.batch.checksums();
         if (!recent.holdsBeginningOf(checksums, endPosition) && !doubted.holdsBeginningOf(checksums, doubted.end())) {
             long fromPosition = runs.stream()
                     .filter(run -> ids.mayComeAgain(run, sought.arrivedAtMillis))

@@ -1,6 +1,7 @@
 package org.tallystick.gateway.produce;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -372,7 +373,7 @@ final class ProducerState {
         }
         mayTrimSoon = ids.mayTrimSoon(topic.retention());
         if (mayTrimSoon) {
-            stored.room().note(recent, position, batch.contents());
+            stored.room().note(recent, position, batch.checksums());
         }
         // If an earlier try has been sent and has not failed, that is the one which the log takes.
         CompletableFuture<Void> stamped = position + batch.contents().size() <= nextPosition
@@ -735,7 +736,11 @@ final class ProducerState {
         // The callers judge a contested run's numbers, and the run's tries those of a client without a name.
         SoleBatches.Try attempt = run.isContested()
                 ? null
-                : sole.onSending(position, pinned.contents(), mayTrimSoon, run.isUnusedFrom(position));
+                : sole.onSending(
+                        position,
+                        Arrays.copyOfRange(batch.checksums(), from, to),
+                        mayTrimSoon,
+                        run.isUnusedFrom(position));
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
                         outcome -> {

@@ -1,10 +1,8 @@
 package org.tallystick.gateway.produce;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.errors.UnknownServerException;
-import org.tallystick.client.model.Content;
 import org.tallystick.gateway.batch.RecentBatches;
 
 /**
@@ -50,11 +48,12 @@ final class SoleBatches {
     private final List<Try> oldestFirst = new ArrayList<>(0);
 
     /**
+     * @param checksums one for each record
      * @param isKept whether the topic may trim the records while they can come again
      * @param areNumbersUnused whether no gateway has sent anything under them
      */
-    Try onSending(long position, List<Content> records, boolean isKept, boolean areNumbersUnused) {
-        var next = new Try(position, position + records.size(), isKept ? checksumOf(records) : NO_CHECKSUM);
+    Try onSending(long position, int[] checksums, boolean isKept, boolean areNumbersUnused) {
+        var next = new Try(position, position + checksums.length, isKept ? checksumOf(checksums) : NO_CHECKSUM);
         next.isSole = areNumbersUnused;
         if (!isKept) {
             oldestFirst.clear();
@@ -81,9 +80,11 @@ final class SoleBatches {
         return next;
     }
 
-    private static long checksumOf(List<Content> records) {
-        return Arrays.stream(RecentBatches.checksumsOf(records))
-                .asLongStream()
-                .reduce(records.size(), (sum, one) -> sum * ODD_MULTIPLIER + one);
+    private static long checksumOf(int[] checksums) {
+        long sum = checksums.length;
+        for (int one : checksums) {
+            sum = sum * ODD_MULTIPLIER + one;
+        }
+        return sum;
     }
 }

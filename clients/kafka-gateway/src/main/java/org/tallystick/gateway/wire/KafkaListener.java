@@ -5,6 +5,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultEventLoopGroup;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -14,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ public final class KafkaListener implements AutoCloseable {
     private static final int READ_BYTES = 256 * Limits.KIB;
 
     private final EventLoopGroup threads;
+    private final EventLoopGroup sharedThreads;
     private final PasswordChecks passwordChecks = new PasswordChecks();
     private final UserShares shares = new UserShares(FileLimit.ofThisProcess());
     private final @Nullable LoginFiles loginFiles;
@@ -43,6 +46,7 @@ public final class KafkaListener implements AutoCloseable {
         loginFiles = loginPolicy instanceof LoginPolicy.ByPassword locked ? new LoginFiles(locked) : null;
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
+        sharedThreads = new DefaultEventLoopGroup(threadCount, new DefaultThreadFactory("gateway-apps", true));
         var bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -98,13 +102,15 @@ public final class KafkaListener implements AutoCloseable {
     /** Completes once each of its threads has taken a task. */
     public CompletableFuture<?> whenAllThreadsRespond() {
         var each = new ArrayList<CompletableFuture<?>>();
-        threads.forEach(thread -> each.add(CompletableFuture.runAsync(() -> {}, thread)));
+        for (EventLoopGroup group : List.of(threads, sharedThreads)) {
+            group.forEach(thread -> each.add(CompletableFuture.runAsync(() -> {}, thread)));
+        }
         return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** One of its threads, for state that several connections share. */
+    /** For state that several connections share. It serves none itself, since all of an app's batches pass through it. */
     public ScheduledExecutorService nextThread() {
-        return threads.next();
+        return sharedThreads.next();
     }
 
     public Optional<String> whyNobodyLogsIn() {
@@ -118,5 +124,6 @@ public final class KafkaListener implements AutoCloseable {
         }
         passwordChecks.close();
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        sharedThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

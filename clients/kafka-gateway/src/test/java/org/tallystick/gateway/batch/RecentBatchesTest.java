@@ -13,7 +13,7 @@ class RecentBatchesTest {
 
     @Test
     void aBatchIsFoundWhereverItBeginsButOnlyAmongTheRecordsThatWereLogged() {
-        room.note(recent, 10, stamped(1, 2, 3));
+        room.note(recent, 10, checksums(1, 2, 3));
 
         assertThat(recent.holdsBeginningOf(checksums(2, 3, 4), 13)).isTrue();
         assertThat(recent.holdsBeginningOf(checksums(2, 4), 13)).isFalse();
@@ -22,10 +22,10 @@ class RecentBatchesTest {
 
     @Test
     void anEarlierGatewaysRecordsAreUnknownUntilFiveBatchesHaveFollowedThem() {
-        LongStream.range(10, 14).forEach(position -> room.note(recent, position, stamped(position)));
+        LongStream.range(10, 14).forEach(position -> room.note(recent, position, checksums(position)));
         assertThat(recent.countUnknown(3, 14)).isEqualTo(7);
 
-        room.note(recent, 14, stamped(14));
+        room.note(recent, 14, checksums(14));
 
         assertThat(recent.countUnknown(3, 15)).isZero();
         assertThat(recent.countUnknown(3, 17))
@@ -35,9 +35,9 @@ class RecentBatchesTest {
 
     @Test
     void soAreThoseThatHadToMakeRoom() {
-        room.note(recent, 0, stamped(1));
+        room.note(recent, 0, checksums(1));
 
-        room.note(new RecentBatches(), 0, stamped(LongStream.range(0, 200).toArray()));
+        room.note(new RecentBatches(), 0, checksums(LongStream.range(0, 200).toArray()));
 
         assertThat(recent.countUnknown(0, 1)).isOne();
     }

@@ -45,9 +45,12 @@ public final class Records implements Encodable {
         if (length >= 4 && BigEndian.getInt(bytes, from) == length - 4) {
             return ofOne(bytes, from, Sha256.hash(Sha256.Domain.TREE_LEAF, bytes, from + 4, length - 4));
         }
-        MerkleTree tree = treeOf(bytes, from);
-        return new Records(
-                bytes, from, tree.size(), tree.size() * KEPT_HASH_BYTES <= length ? tree : null, tree.root());
+        return withTree(bytes, from, treeOf(bytes, from));
+    }
+
+    private static Records withTree(byte[] bytes, int from, MerkleTree tree) {
+        boolean isKept = tree.size() > 1 && tree.size() * KEPT_HASH_BYTES <= bytes.length - from;
+        return new Records(bytes, from, tree.size(), isKept ? tree : null, tree.root());
     }
 
     static Records ofOne(byte[] bytes, int from, Digest hash) {
@@ -76,6 +79,20 @@ public final class Records implements Encodable {
     }
 
     public static Records of(List<byte[]> records) {
+        return at(joined(records), 0);
+    }
+
+    /** For their author, who has the {@link #hashOf} each. Whoever reads them hashes them again. */
+    public static Records of(List<byte[]> records, List<Digest> hashes) {
+        byte[] bytes = joined(records);
+        require(bytes.length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is too large");
+        require(
+                records.size() <= Limits.MAX_SLICE_RECORDS && records.size() == hashes.size(),
+                "a slice has too many records");
+        return withTree(bytes, 0, new MerkleTree(hashes));
+    }
+
+    private static byte[] joined(List<byte[]> records) {
         int bytes = 0;
         for (byte[] record : records) {
             bytes += 4 + record.length;
@@ -84,7 +101,7 @@ public final class Records implements Encodable {
         for (byte[] record : records) {
             out.bytes(record);
         }
-        return at(out.array(), 0);
+        return out.array();
     }
 
     public static Digest hashOf(byte[] record) {

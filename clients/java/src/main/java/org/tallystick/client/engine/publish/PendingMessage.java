@@ -99,7 +99,9 @@ public final class PendingMessage extends OutgoingRecord {
         Integer index = partition.partition();
         for (Content content : contents) {
             Long sequence = firstSequence == null ? null : firstSequence + messages.size();
-            messages.add(new PendingMessage(partition.topic(), index, null, sequence, content.encode(compression)));
+            var message = new PendingMessage(partition.topic(), index, null, sequence, content.encode(compression));
+            message.hashAhead();
+            messages.add(message);
         }
         keepTogether(messages);
         return messages;

@@ -9,6 +9,7 @@ import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
 
 /** What a {@link Sequencer} knows of a message. */
 public abstract class OutgoingRecord {
@@ -30,6 +31,7 @@ public abstract class OutgoingRecord {
 
     private RecordSealer sealer = RecordSealer.NONE;
     private int sealingBytes;
+    private @Nullable Digest plainHash;
     private byte @Nullable [] sealed;
 
     /** Null unless the application chose the number. */
@@ -86,6 +88,17 @@ public abstract class OutgoingRecord {
             keepTogether(all);
         }
         return true;
+    }
+
+    /** On the thread that made it, which spares the client's thread a third of its work for a large slice. */
+    protected final void hashAhead() {
+        plainHash = Records.hashOf(bytes);
+    }
+
+    /** That of {@link #sealed}, if it is known. */
+    @SuppressWarnings("ReferenceEquality")
+    final @Nullable Digest knownHash() {
+        return sealed == bytes ? plainHash : null;
     }
 
     final byte[] seal(RecordOrigin origin) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
@@ -386,10 +387,15 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
+        var hashes = new ArrayList<Digest>();
         for (M message : messages) {
             bodies.add(message.seal(new RecordOrigin(partition, publisher, sequence + bodies.size())));
+            Digest known = message.knownHash();
+            if (known != null) {
+                hashes.add(known);
+            }
         }
-        Records records = Records.of(bodies);
+        Records records = hashes.size() == bodies.size() ? Records.of(bodies, hashes) : Records.of(bodies);
         // It may be denied, and must then stay out even if a recovery loses the message that has its number.
         long previousSession = isTaken ? SliceHeader.NO_SESSION : sessionBefore(sequence);
         var header = new SliceHeader(
