@@ -72,7 +72,7 @@ final class TlsNetwork implements Network {
                 onItsLoop(() -> sendNow(message));
             }
 
-            /** There a frame is encoded into a buffer that is used again. */
+            // There a frame is encoded into a buffer that is used again.
             private void onItsLoop(Runnable step) {
                 if (connection.loop().isCurrentThread()) {
                     step.run();
