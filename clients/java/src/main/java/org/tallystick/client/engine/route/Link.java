@@ -338,7 +338,7 @@ public final class Link implements Network.Receiver {
             unsent.add(message);
         } else if (!isClosed && connection != null) {
             connection.send(message);
-            giveUpIfUnread();
+            giveUpIfUnread(connection.queuedBytes());
         }
     }
 
@@ -346,8 +346,8 @@ public final class Link implements Network.Receiver {
      * P8: a new link is given all unanswered slices at once, however many publishers the client has. So only what lies beyond those
      * and their resends shows a member that has stopped reading.
      */
-    private void giveUpIfUnread() {
-        long beyondBytes = connection.queuedBytes() - MAX_UNREAD_BYTES;
+    private void giveUpIfUnread(long queuedBytes) {
+        long beyondBytes = queuedBytes - MAX_UNREAD_BYTES;
         if (beyondBytes > 0 && beyondBytes > 2 * route.bytesInFlight()) {
             scheduler.later(() -> fail(Reason.DOWN, "it does not read what it is sent"));
         }
