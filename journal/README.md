@@ -249,6 +249,8 @@ Read these first.
 | [following-the-bottleneck](following-the-bottleneck.md) | What six cores carry under thin clients, the flat profile that stands in the way, the settings that were tried, and the commands on large inputs. | Holds |
 | [who-goes-first](who-goes-first.md) | Turns of different lengths for a node's threads, why the store has no low priority, and what the JVM's options cost. | Holds |
 | [every-pass-over-a-message](every-pass-over-a-message.md) | Each copy, hash and call that a message costs a node, which are done twice, and what other paces of the waves gain. | Holds |
+| [turns-on-a-full-thread](turns-on-a-full-thread.md) | Why a busy subscriber fell seconds behind at the whole peak, the library's roofline, two groups with a crowd, and the commands. | Holds |
+| [one-gateway-at-speed](one-gateway-at-speed.md) | What one gateway carries, and the two threads that limit it. | Holds |
 | [waves-on-separate-machines](waves-on-separate-machines.md) | One group, 22 groups and the whole peak, with waves and a machine for each node. | Holds |
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |

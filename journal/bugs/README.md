@@ -543,6 +543,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [a-fenced-save-that-never-ended](a-fenced-save-that-never-ended.md) | A save that the app's new keys had fenced never ended |
 | [backup-older-than-cold-history](backup-older-than-cold-history.md) | A recovery could not use a backup whose cold history had been trimmed since |
 | [two-slips-in-following-a-growth](two-slips-in-following-a-growth.md) | A seek to a foreign position never ended, and a subscriber got partitions that it had not asked for |
+| [many-publishers-on-one-connection](many-publishers-on-one-connection.md) | A client with many busy publishers closed each connection and sent everything again, for ever |
 | [a-start-that-a-pause-moved](a-start-that-a-pause-moved.md) | Resuming a paused partition moved the start that a reader saves |
 | [bug-new-operator-1](bug-new-operator-1.md) | NEW-OPERATOR-1: a node that had reported for a recovery could still start from another data folder |
 | [bug-new-operator-2](bug-new-operator-2.md) | NEW-OPERATOR-2: a rival's file named `-h` made `tally verify *` exit 0 |

@@ -72,6 +72,9 @@ public final class ScriptedNode {
     /** How long it holds each slice before it relays it. */
     public long relayMillis;
 
+    /** What each of its connections says is waiting at the client's end. */
+    public long queuedBytes;
+
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
     private final Map<Integer, Integer> pretendedHeights = new TreeMap<>();
@@ -204,6 +207,11 @@ public final class ScriptedNode {
         @Override
         public void send(ToNode sent) {
             exchange.after(distanceMillis, () -> receive(sent));
+        }
+
+        @Override
+        public long queuedBytes() {
+            return queuedBytes;
         }
 
         private void receive(ToNode sent) {

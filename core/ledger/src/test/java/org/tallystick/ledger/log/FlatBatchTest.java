@@ -1,5 +1,6 @@
 package org.tallystick.ledger.log;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -23,6 +24,20 @@ class FlatBatchTest {
     private final Authorship authorship =
             new Authorship(new MerklePath(1, 2, List.of(digest())), signature(), signature());
     private final ChainHead parent = new ChainHead(9, 20, 300, 4000, 50, digest());
+
+    @Test
+    void recordsAreTheSameWhetherOrNotTheirAuthorHadTheHashes() {
+        for (int count = 1; count < 8; count++) {
+            List<byte[]> bodies =
+                    IntStream.range(0, count).mapToObj(index -> bytes(index * 40)).toList();
+            Records hashedAhead =
+                    Records.of(bodies, bodies.stream().map(Records::hashOf).toList());
+
+            assertThat(hashedAhead.encode()).isEqualTo(Records.of(bodies).encode());
+            assertThat(hashedAhead.root()).isEqualTo(Records.of(bodies).root());
+            assertThat(hashedAhead.hashes()).isEqualTo(Records.of(bodies).hashes());
+        }
+    }
 
     @Test
     void aSliceIsTheSameWhetherItWasMadeOrRead() {
