@@ -32,7 +32,7 @@ and then the delay rises until batches are large enough. By the profile at 100,0
 | Thread | Its largest parts, in percent |
 |---|---|
 | The engine | Acknowledgements 30, signing and tags 27, cutting slices 9, deliveries 12 |
-| The producers' | Hashing 15, checksums 11 (since moved), and most of the rest in some forty futures for each batch |
+| The producers' | Hashing 15, checksums 11 (since moved), and most of the rest in chains of futures for each batch |
 
 ## What to try next
 

@@ -43,7 +43,7 @@ An app has its own threads unless it asks for a shared runtime, and the gateway 
 The report names the 40 slowest subscribers and the 40 fullest threads.
 
 *Wrong guess:* that the turn was the whole cause. *Not shown:* why the p99 was 24 s in one run and 8.7 s in the one before. The slim frames were not taken out for a comparison.
-The clients' machines were fuller in the second, and on one machine a fifth more load takes this tail from 4 s to 15.
+The clients' machines were fuller in the second, and a backlog of this kind grows for as long as its thread is full.
 
 ## What a message costs the library
 
@@ -62,7 +62,7 @@ The roofline is calculated, for a message of 1 KB with four deliveries and share
 | TLS | 8 | 7 |
 | Copies | 1 | 4 |
 | The generator | 14 | 13 |
-| Plain Java, in which no method has 2% | | 37 |
+| The rest, mostly plain Java, in which no method has 2% | | 37 |
 | In all | 71, against 155 on separate machines | |
 
 Of what is allocated, 15% is the slices, 15% the values that the app is handed, and 12% the publisher's three copies, of which the generator makes one. Votes are 8%, and hashes 4%.

@@ -2,7 +2,7 @@
 
 **How it showed.** One gateway with 32 idempotent producers acknowledged nothing after 11 s of a rising load. The nodes were idle, and the gateway allocated 4 GB a second in sending slices again. Nothing was lost.
 
-**Cause.** Each publisher may have 4 MiB unanswered, and a client's publishers share one connection. That was closed once 64 MiB waited for it. The next connection was given all unanswered slices at once, and was closed in turn. Earlier releases have the same rule.
+**Cause.** Each publisher may have 4 MiB unanswered, and a client's publishers share one connection. That was closed once 64 MiB waited for it. The next connection was given all unanswered slices at once, and was closed in turn. 073fec630 has the same rule.
 
 **Fix.** The link decides, and counts only what waits beyond twice the unanswered slices.
 
