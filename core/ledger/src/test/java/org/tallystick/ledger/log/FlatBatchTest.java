@@ -1,6 +1,5 @@
 package org.tallystick.ledger.log;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
@@ -28,8 +28,9 @@ class FlatBatchTest {
     @Test
     void recordsAreTheSameWhetherOrNotTheirAuthorHadTheHashes() {
         for (int count = 1; count < 8; count++) {
-            List<byte[]> bodies =
-                    IntStream.range(0, count).mapToObj(index -> bytes(index * 40)).toList();
+            List<byte[]> bodies = IntStream.range(0, count)
+                    .mapToObj(index -> bytes(index * 40))
+                    .toList();
             Records hashedAhead =
                     Records.of(bodies, bodies.stream().map(Records::hashOf).toList());
 
