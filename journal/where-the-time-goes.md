@@ -165,3 +165,57 @@ The nodes that were last:
 **The question.** The runs above had eight small machines for each member, whose threads waited for cores, and load machines that were full. One machine cannot show whether fewer and larger nodes, with two groups each, carry the whole peak
 on their disks, with all 17,200 clients. Nor can it show whether the new rules for slow members and for busy subscribers hold on busy hosts. The target is a p99 of 60 ms, and 1 s with members frozen.
 The nodes get 21 machines of 8 cores, and the clients 16. If that holds, 14 of the 21 are tried.
+
+**Method.** Commit 0433b73d7, otherwise as above. Each node had a heap of 7 GB for each group, touched at its start, and `diskMibPerSecond` at 150, so that it wrote each batch once. The load processes had the compiler's usual trap limits.
+Each row is one run, in this order, on the same machines. No run had a violation, and every acknowledged message was delivered.
+
+| Run | Groups in a node | Delivery p50 | p99 | Failed | Changes of leader | The host takes, of 8 cores: from the middle node, and the middle load machine |
+|---|---|---|---|---|---|---|
+| `peak` | 2 | 8.1 s | infinite | 658,284 | 4,447 | 0.86 and 2.2 |
+| `peak` at half | 2 | 453 ms | 3.8 s | 0 | 4,401 | 0.50 and 1.8 |
+| `peak` at half | 1 | 120 ms | 336 ms | 0 | 1,888 | 0.23 and 0.93 |
+| `peak` at half, with 073fec630 | 1 | 103 ms | 342 ms | 0 | 1,761 | 0.42 and 0.48 |
+| `peak` | 1 | 3.8 s | infinite | 287,760 | 6,906 | 0.21 and 0.57 |
+| `pause` at half | 1 | 479 ms | 68 s | 138,935 | 12,209 | 0.21 and 0.63 |
+
+A run of `pause` at the whole rate with two groups was stopped after the first row, and two machines for each member were not tried.
+
+**The answer is no.** Three such machines do not carry the whole peak. At half of it, today's code is no faster than 073fec630, and does not recover from a freeze. These are the stages of the fifth row, in ms, and what its machines did, in cores:
+
+| Stage | p50: half of the nodes | nine in ten | the last | p99: half of the nodes | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| admission | 1,006 | 1,724 | 2,163 | 3,809 | 5,063 | 6,029 |
+| intake | 0.72 | 1.28 | 2.30 | 5.7 | 13.5 | 17.5 |
+| propose | 82 | 132 | 181 | 690 | 872 | 1,339 |
+| prepare | 57 | 62 | 69 | 315 | 346 | 458 |
+| commit | 44 | 47 | 51 | 132 | 145 | 152 |
+| certify | 37 | 40 | 41 | 104 | 114 | 117 |
+| acknowledge | 2.08 | 3.9 | 5.3 | 8.6 | 16.4 | 19.5 |
+| total | 1,401 | 2,228 | 2,564 | 4,153 | 5,751 | 6,701 |
+| deliver | 3.4 | 7.5 | 7.8 | 14.6 | 26 | 29 |
+| peer-inbox | 0.42 | 1.63 | 2.62 | 8.5 | 24 | 29 |
+| peer-send | 0.18 | 0.38 | 0.53 | 6.6 | 67 | 193 |
+| sync | 1.94 | 5.8 | 6.7 | 11.4 | 28 | 38 |
+
+|  | Nodes: half | nine in ten | the last | Clients: half | nine in ten | the last |
+|---|---|---|---|---|---|---|
+| Idle | 3.1 | 3.5 | 3.8 | 3.7 | 4.1 | 4.2 |
+| Java computes | 2.71 | 2.91 | 3.1 | 2.37 | 2.79 | 2.80 |
+| Java waits for a core | 1.17 | 2.00 | 2.10 | 1.05 | 2.10 | 2.64 |
+| Other programs and the kernel's threads compute | 2.25 | 2.66 | 2.83 | 2.01 | 2.81 | 2.94 |
+| Replicas compute | 0.49 | 0.57 | 0.63 | 0.00 | 0.00 | 0.00 |
+| Replicas wait for a core | 0.14 | 0.22 | 0.23 | 0.00 | 0.00 | 0.00 |
+| Sent, MB/s | 179 | 208 | 225 | 19.9 | 21 | 21 |
+| The disk is busy, % | 16.5 | 23 | 26 | 0.31 | 0.60 | 0.74 |
+| The host takes | 0.21 | 0.90 | 1.53 | 0.57 | 1.08 | 1.08 |
+| Written, MB/s | 91 | 101 | 102 | 1.42 | 1.93 | 2.22 |
+
+- **The network is the limit here, and not the node.** Three cores of eight were idle, and a replica ran half of the time. A vote waited under a millisecond in a node and 2 ms for its sync, yet a round took 37 to 57 ms. Under load, TCP's own round trip was
+  27 to 48 ms in the middle and 90 to 200 ms for one connection in ten, against 2 ms when idle. One thread of the tunnel took up to nine tenths of a core. Those were sampled during the stopped run. So a machine passes about 180 MB a second, however many cores it has.
+- **Two groups were much worse than one,** probably because they double the packets. The hosts also took twice as much in those two runs, so this is no clean comparison. It is still a reason not to make groups the default.
+- **Our controls feed on delay that all links share.** At half the rate and with no fault, leaders were accused of keeping slices waiting for 0.35 to 1.5 s. With two groups, the busiest subscribers changed their member about 50 times in 80 s, though their own tail came from upstream.
+  One frozen member raised the p99 from 0.8 s to 6 s, and after its return the p99 rose to 70 s and stayed there. No rig on one machine has a link that slows down under load, so none has shown this.
+- **Bytes count more than instructions.** A member sends 2.4 to 2.9 KB for a message of 1 KB. One of those is the relay from the home to the leader.
+
+**What to try next.** Give the rig on one machine a narrow, shared link for each member, with a queue, and make `pause` recover there. Then cut the bytes and packets that a member sends.
+The cure for a busy subscriber on a full thread was not judged at the whole peak, since admission hid it. The eight small machines of the earlier runs were not run again.
