@@ -62,13 +62,25 @@ A proposal that has the smaller quorum after a leave still waits for one more vo
 
 ## The pause
 
-`tools/resize-run` on 16 cores, with 5,970 partitions and 200 messages a second. Each figure is the slowest acknowledgement of one step in one run. The first leaver's machine had been killed before the vote.
+`tools/resize-run`, with 5,970 partitions and 200 messages a second. Each figure is the slowest acknowledgement of one step in one run, in seconds. The first leaver's machine had been killed before the vote.
 
-| Calm | 4 → 5 | 5 → 6 | 6 → 7 | 7 → 6 | 6 → 5 | 5 → 4 |
-|---|---|---|---|---|---|---|
-| 32 ms | 1.2 s | 0.9 s | 0.8 s | 0.9 s | 0.9 s | 0.8 s |
+| | Calm | 4 → 5 | 6 | 7 | 8 | 9 | 10 | 9 | 8 | 7 | 6 | 5 | 4 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| To ten, on a calm machine of 32 cores | 0.02 | 0.7 | 0.7 | 0.7 | 0.7 | 0.9 | 2.0 | 0.9 | 0.7 | 0.7 | 0.8 | 0.9 | 0.6 |
+| To seven, on 16 cores | 0.03 | 1.2 | 0.9 | 0.8 | | | | | | | 0.9 | 0.9 | 0.8 |
 
-All 16,572 messages were acknowledged, and read once and in order. Each step was complete on every node within 9 s of the command's start.
+All 30,647 and 16,572 messages were acknowledged, and read once and in order. Each step was complete on every node within 10 s of the command's start. I do not know why the step to ten took twice as long. The pause was not measured at the peak's rate.
+
+## A calm exchange
+
+`peak.yaml` for 40 s at a fifth of the rate and a tenth of the clients, on the calm machine, before (5aabbf3b9) and after (8b86b158d) in turn. The checker found no violation in any run, and none was read back.
+
+| | The brokers' CPU, s | The clients' CPU, s | Delivery p99, ms |
+|---|---|---|---|
+| Before | 363, 362, 357 | 139, 155, 154 | 1,080, 43, 39 |
+| After | 365, 338, 333 | 155, 148, 144 | 55, 38, 1,150 |
+
+In the two runs with a p99 of a second, the machine's own host kept its processors waiting for 157 and 367 s. Nothing shows a cost, and nothing in the change could be a gain.
 
 ## On real processes
 

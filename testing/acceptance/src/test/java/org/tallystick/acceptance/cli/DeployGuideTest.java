@@ -391,7 +391,7 @@ class DeployGuideTest {
             }
             leaver.finish().failedSaying("bank has left the exchange");
         }
-        assertThat(run(VOLUNTEER, "app", again.replace("later", "last"))
+        assertThat(run(VOLUNTEER, "app", again.replace("later", "afterwards"))
                         .succeeded()
                         .err())
                 .contains("4 of 4 members can vote, and publishing needs 3. It bears 1 further fault.");
