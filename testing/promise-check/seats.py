@@ -48,7 +48,9 @@ def await_epoch(rig: Rig, members: list[int], epoch: int) -> None:
         sleep(0.02)
 
 
-def enact(rig: Rig, number: Optional[str], everybody: Sequence[int], staying: Sequence[int], cut: str, *more: object) -> None:
+def enact(
+    rig: Rig, number: Optional[str], everybody: Sequence[int], staying: Sequence[int], cut: str, *more: object
+) -> None:
     """The power fails at the point that `cut` names."""
     epoch = json.loads(rig.roster.read_text())["epoch"] + 1
 
@@ -105,7 +107,9 @@ def admit(rig: Rig, m: int, cut: str, may_turn: Sequence[int]) -> None:
         rig.await_well()
     await_candidate(rig)
     accepted = rig.folders[m] / "accepted"
-    rig.must("roster", "accept", "--roster", rig.roster, "--authority", rig.folders[m] / "authority.key", "--out", accepted)
+    rig.must(
+        "roster", "accept", "--roster", rig.roster, "--authority", rig.folders[m] / "authority.key", "--out", accepted
+    )
     enact(rig, number, everybody, everybody, cut, "--accepted", accepted)
     complete(rig, cut)
     rig.mark("members", len(ALL))
