@@ -1,7 +1,7 @@
 package org.tallystick.node;
 
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.ConfigException;
 import org.tallystick.config.KeyFile;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -59,8 +60,7 @@ final class Farewell {
                 .orElse(null);
         Optional<SigningKey> key = Stream.of(files.keys(), files.next())
                 .filter(Objects::nonNull)
-                .filter(file -> last != null && Files.exists(file))
-                .map(file -> KeyFile.read(file).signing())
+                .flatMap(Farewell::keyIn)
                 .filter(held -> last != null && held.verifyingKey().equals(last.key()))
                 .findFirst();
         if (key.isPresent()) {
@@ -70,7 +70,15 @@ final class Farewell {
         }
     }
 
-    static void tell(Seat seat, SigningKey key, BooleanSupplier isCalledOff) throws InterruptedException {
+    private static Stream<SigningKey> keyIn(Path file) {
+        try {
+            return Stream.of(KeyFile.read(file).signing());
+        } catch (ConfigException destroyed) {
+            return Stream.empty();
+        }
+    }
+
+    private static void tell(Seat seat, SigningKey key, BooleanSupplier isCalledOff) throws InterruptedException {
         var self = LocalIdentity.ofNode(seat.roster(), seat.groupId(), seat.member(), key);
         var farewell = new Farewell();
         try (var transport = new Transport("farewell", 1)) {

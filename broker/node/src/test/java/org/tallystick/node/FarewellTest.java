@@ -51,5 +51,10 @@ class FarewellTest {
                 .hasMessageStartingWith(files.roster().memberName(0) + " has left the exchange in epoch 1")
                 .hasMessageContaining(leaver.dataFolder() + " is unchanged");
         assertThat(NodeConfig.read(files.configFile(1)).seat().memberCount()).isEqualTo(4);
+
+        Files.writeString(leaver.keyFile(), "shredded");
+        var again = new GroupRun(() -> NodeConfig.read(files.configFile(0)), _ -> staying.getFirst(), (_, _) -> {});
+        again.run();
+        assertThat(again.refusal()).hasMessageContaining("has left the exchange");
     }
 }

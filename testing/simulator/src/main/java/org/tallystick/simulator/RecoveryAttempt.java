@@ -57,6 +57,9 @@ final class RecoveryAttempt {
     private final Map<Integer, List<SuppliedRange>> governanceCopies = new TreeMap<>();
     private RecoveryPlanner.@Nullable Outcome outcome;
     private @Nullable ApprovedRecovery approved;
+    /** The approval of one that has left since stays in the folder. */
+    private final Set<Integer> honestSigners = new TreeSet<>();
+
     private int signedInEpoch;
     private boolean losesDecisions;
     private boolean isSupplied = true;
@@ -388,11 +391,13 @@ final class RecoveryAttempt {
         signedInEpoch = roster().epoch();
         approved = new ApprovedRecovery(
                 found.plan(),
-                honestReporters().stream()
-                        .map(SimulatedMachine::member)
+                reports.keySet().stream()
+                        .filter(member -> honestSigners.contains(member)
+                                || group.member(member).isHonest())
                         .map(member -> ApprovedRecovery.Approval.sign(
                                 roster().exchange(), context.keyring().authority(member), member, found.plan()))
                         .toList());
+        approved.approvals().forEach(approval -> honestSigners.add(approval.member()));
     }
 
     void enact(SimulatedMachine machine) {

@@ -335,8 +335,11 @@ public final class RecoveryFolder {
                 mostApproved(problem -> problems.append(' ').append(problem).append('.'));
         int quorum = most.isEmpty() ? roster.generation().quorum() : quorumFor(most.getFirst());
         var approvals = new ArrayList<>(most.stream().map(SignedPlan::approval).toList());
-        if (most.size() < quorum && most.size() > roster.group(0).maxFaulty()) {
-            approvals.addAll(approvalsByRetiredKeys(most.getFirst().plan()));
+        if (most.size() > roster.group(0).maxFaulty()) {
+            approvalsByRetiredKeys(most.getFirst().plan()).stream()
+                    .filter(retired -> most.size() < quorum
+                            || (roster.hasLeft(retired.member()) && most.size() < quorumOfAnyKeysFor(most.getFirst())))
+                    .forEach(approvals::add);
         }
         if (approvals.size() < quorum) {
             throw new ConfigException(

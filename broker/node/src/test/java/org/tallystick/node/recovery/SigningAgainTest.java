@@ -20,6 +20,7 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.Group;
@@ -80,6 +81,21 @@ class SigningAgainTest {
 
         assertThat(review(0).plan()).isEqualTo(approved);
         assertThat(folder().approved().approved().plan()).isEqualTo(approved);
+    }
+
+    /** Nobody may have enacted it yet, so what they store must prove it to clients and rebuilt nodes. */
+    @Test
+    void afterASignerHasLeftTheOtherFourEnactItWithThatApproval() throws IOException {
+        Path leavers = folder().file(4, RecoveryFolder.Kind.APPROVAL);
+        roster = roster.with(new Amendment(SeatChange.leaving(1, 4), 1, null));
+
+        assertThat(review(5).plan()).isEqualTo(approved);
+        SignedRecovery found = folder().approved();
+        assertThat(found.objectionToEnactingIn(roster, GROUP)).isNull();
+        assertThat(found.isProvenIn(roster, GROUP)).isTrue();
+
+        Files.delete(leavers);
+        assertThat(folder().approved().objectionToEnactingIn(roster, GROUP)).contains("approval of 5");
     }
 
     /** Two liars and thieves of three retired keys could have made such a folder. */

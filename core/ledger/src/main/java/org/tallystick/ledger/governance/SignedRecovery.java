@@ -62,9 +62,22 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
 
     /** Why a stopped node with this roster may not enact it, or null if it may. */
     public @Nullable String objectionToEnactingIn(Roster roster, int group) {
-        return bases.keyEpoch() > roster.epoch()
-                ? "the recovery was planned after the change that began epoch " + bases.keyEpoch()
-                : approved.objectionIn(roster, quorumToEnact(bases, roster, group));
+        if (bases.keyEpoch() > roster.epoch()) {
+            return "the recovery was planned after the change that began epoch " + bases.keyEpoch();
+        }
+        // A leaver's approval does not count here. But without it, nobody could be shown that the planners' quorum has
+        // signed.
+        var ofMembers = new ApprovedRecovery(
+                approved.plan(),
+                approved.approvals().stream()
+                        .filter(approval -> !roster.hasLeft(approval.member()))
+                        .toList());
+        String objection = ofMembers.objectionIn(roster, quorumToEnact(bases, roster, group));
+        return objection != null || wasSignedByAQuorum(roster, group)
+                ? objection
+                : "a recovery takes the approval of "
+                        + roster.generationOfKeys(group, bases.keyEpoch()).quorum()
+                        + " of the members that have planned it, those that have left since included";
     }
 
     /** False does not show a lie. Its sender's roster may be older than this one, or its signers may have to sign again. */
