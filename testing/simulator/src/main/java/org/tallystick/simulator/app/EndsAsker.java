@@ -29,6 +29,9 @@ public final class EndsAsker {
     /** By partition, how many honest words have left that out. */
     private final int[] shortWords;
 
+    /** Only words of this generation or a later one are counted, so an earlier quorum is not theirs. */
+    private final int askedIn;
+
     private EndsAsker(Topic topic, GroupContext group) {
         this.group = group;
         partitions = topic.placements().stream()
@@ -41,6 +44,7 @@ public final class EndsAsker {
                         group.messageRecord().log(partition).reversed().stream().findFirst())
                 .toList();
         shortWords = new int[partitions.size()];
+        askedIn = group.checker().honestMembers().generation();
     }
 
     public static void ask(Topic topic, GroupContext group, AppId reader) {
@@ -68,7 +72,7 @@ public final class EndsAsker {
                     .orElse(null);
             if (head != null && (i >= word.heights().size() || word.heights().get(i) < head.height())) {
                 Invariant.NO_QUORUM_DENIES_AN_ACKNOWLEDGEMENT.require(
-                        !members.isQuorumWithLiars(++shortWords[i]),
+                        !members.isQuorumWithLiarsSince(askedIn, ++shortWords[i]),
                         () -> "a quorum's words on where the topic ends leave out " + TraceFormat.batch(head));
             }
         }

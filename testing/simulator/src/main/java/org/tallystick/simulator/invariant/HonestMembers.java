@@ -118,7 +118,12 @@ public final class HonestMembers {
 
     /** For what no view dates: among the members of any time so far. */
     public boolean isQuorumWithLiars(long honestMembers) {
-        return IntStream.range(0, generations.size())
+        return isQuorumWithLiarsSince(0, honestMembers);
+    }
+
+    /** For words that name that generation or a later one. */
+    public boolean isQuorumWithLiarsSince(int first, long honestMembers) {
+        return IntStream.range(first, generations.size())
                 .anyMatch(generation -> honestMembers >= honestInQuorumOf(generation));
     }
 
