@@ -1,11 +1,16 @@
 package org.tallystick.node;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -26,6 +31,10 @@ import org.tallystick.storage.device.StorageException;
 final class RosterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RosterStore.class);
     private static final String FILE = "roster.json";
+
+    /** By a file's contents. Each group looks at its three copies several times in a start, and with 143 groups one has 300 KB. */
+    private static final Cache<ByteBuffer, Roster> PARSED =
+            Caffeine.newBuilder().maximumSize(2).executor(Runnable::run).build();
 
     private final NodeConfig config;
     private final Thread.UncaughtExceptionHandler onFailure;
@@ -70,8 +79,16 @@ final class RosterStore {
 
     private static Optional<Roster> soundIn(Path file) {
         try {
-            return Optional.of(RosterFile.read(file));
-        } catch (ConfigException missingOrDamaged) {
+            byte[] bytes = Files.readAllBytes(file);
+            Roster roster = PARSED.getIfPresent(ByteBuffer.wrap(bytes));
+            if (roster == null) {
+                roster = RosterFile.read(file);
+                if (Arrays.equals(bytes, Files.readAllBytes(file))) {
+                    PARSED.put(ByteBuffer.wrap(bytes), roster);
+                }
+            }
+            return Optional.of(roster);
+        } catch (ConfigException | IOException missingOrDamaged) {
             return Optional.empty();
         }
     }
