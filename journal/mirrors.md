@@ -49,8 +49,20 @@ Subscribers left a mirror 443 times. Why was not looked at; the mirrors had only
 
 On overloaded cores, 60 subscribers returned to seven mirrors under the checker, with no violation. Many mirrors missed their five seconds there, and the members served the rest.
 
+[A later run](returns-against-their-targets.md#the-return) explains the departures, and counts the voters' part.
+
+## Serving a copy
+
+A mirror takes its frames from a `MirrorSource`. The second one reads the folders of `tally export --follow`, and lies in the command, because `node` may not know the format of an export.
+It keeps each file's first height in memory, and finds a file's ranges by their lengths, without reading them.
+
+*What was not foreseen:* a copy that held every message did not hold every batch. An export began at its first message, so a checkpoint between two periods was in neither, and a subscriber could not have continued its chain there.
+A period now begins with the checkpoints before its first message. They disclose nothing. A partition that is idle for longer than its retention still loses them, and a subscriber is then told of a gap.
+To let a subscriber jump over batches without messages would have been a new rule behind the client's wall. To start one message early would have been simpler, and would have disclosed that message.
+
+`MirrorTest` has a subscriber read 600 messages that have all expired, from a copy of two periods with a checkpoint between them. It also has a mirror on a bucket in MinIO.
+
 ## Not built
 
-- A mirror does not serve exports, so an archive that outlives the retention cannot stand behind one yet.
 - It has no shares. One app can keep it busy, and the others then go to the members.
 - It does not read ahead, and a subscriber has one request open for each partition. So a single partition waits for the store and the line once for every 4 MiB.

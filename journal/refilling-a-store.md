@@ -23,6 +23,17 @@ Each duplicate cost a listing, which made the replies wait longer. Stack samples
 A path from the peers straight to the store was rejected again, as in [cold-history](cold-history.md): it would be a second copy of the rules about lost branches.
 Remembering a hole's end would save the last listings, but a store may show its objects again. Asking at growing intervals fetches at most three times more than was lost.
 
+**A second round.** A profile by the wall clock had 60% of that thread in bulk writes. Each rests twice as long as its thread took to gather the bytes, up to 50 ms, and that time was counted from the thread's last write.
+So every repair of 2 to 6 MB began with a rest of 50 ms for having been idle. A file's first write no longer rests. A repair also read back from the disk the block that it had just written, which was 5%, and no longer does.
+
+| On a calm machine of 32 cores, with 1.6 GB and `uploadSeconds` 20. One run each | Uploaded | Fetched from the peers |
+|---|---|---|
+| Before | 43 MB/s | Not done after 25 s |
+| With both changes | 87 MB/s over the first 16 s, and 180 in the last 4 of them | All 1.6 GB within 12 s |
+
+The host took cores away during the first run, so the pair overstates the gain. The second run's audit passed. **Over the whole run the target is still missed**, by its slow start. Probably that is the lanes, which rest seven times as long as they work until they find themselves behind.
+*A false alarm:* with the default `uploadSeconds` nothing at all was uploaded in the first 28 s. That is the rest which cold history gives any node after its start.
+
 **What is left.** One thread checks and writes all repairs. A reply has at most 2 MiB, and a peer that reads it from its own distant store makes one request after another. A partition has one range under way.
 Four lanes upload, and each reads back what it has written.
 

@@ -45,7 +45,7 @@ All used `tally dev --members 4 --cold`, a folder as the store, and 30,000 messa
 - `Mirror`, `MirrorSession`, `ReadRights`, `BucketReader`, `MirrorLink`, `MirrorReader`, `Fetcher` and `Cursor.onMirrored`. No way showed for a mirror to cause a wrong delivery, a gap, `DIVERGED`, blame of a member or an endless wait.
 - A deleted topic is unknown to the mirror, and so is the governance log's partition.
 - A slim frame cannot unfold into more than a range and one batch.
-- The queue of reads is bounded for each connection only. An app that connects again and again while the store hangs can lengthen it. That was left.
+- The queue of reads is bounded for each connection only. An app that connects again and again while the store hangs can lengthen it. It has since been bounded for the whole mirror.
 
 ## Not reached
 

@@ -1,0 +1,48 @@
+# A thousand replicas
+
+**The problem.** The brief speaks of a thousand machines, and 154 nodes were the most that had ever run. Four things were expected to break: commands that need every node at one moment, a change of keys of 18 KB,
+a start of all at once, and clients that connect to every group.
+
+## How it was made to fit one machine
+
+`tally bench groups` founds the exchange with the commands of the deployment guide, and types the operators' commands under load. Each group has a topic of seven partitions.
+Fourteen publishers and fourteen subscribers use a fourteenth of the groups each. One publisher, one subscriber and the app that is revoked use all of them. The checker gets every message, a twentieth of the receipts, and each member's log read back alone.
+
+| In the way | What was done | What lost, and why |
+|---|---|---|
+| Open files. A group reserves 2,680, and a process here may have 20,000. | Seven groups in a process, so each member has 21 processes. | Smaller reserves would allow 14 to 20 groups. They would weaken a bound for one machine's sake, where a real one raises its limit. **So "a few processes" was missed.** |
+| The heap's floor of 6.4 GB a group | The founding states the least disk, 8 GiB a group, which gives small limits. The floor does not apply, since all nodes of each group have one host. `"heap": "any"` is not set. | No limits would do: the liars' batches and slices alone take 1.1 GB a group. **The run says nothing about P9.** |
+| 147 JVMs, each of which would compile for about a minute | Only the first compiler, and the serial collector | |
+| An idle replica takes 20 ms of CPU a second, so 1,001 take 20 of 32 cores | A heartbeat of 300 ms in place of 100, which is a documented setting | Its profile is flat, with about 200 wake-ups a second. It is the same with a roster of 7 groups and of 143. |
+
+*Wrong guess:* that 20 idle cores would leave enough of 32. With the usual heartbeat all 1,001 were ready after 108 s, with every core busy. A load of 143 messages a second then never got through: most were undelivered after 90 s, and
+`tally status` heard from no node. Nothing was judged. An exchange does not get over having less CPU than its heartbeats need.
+
+## The runs
+
+RUNS
+
+## What was mended
+
+| What broke | The change | What else was thought of |
+|---|---|---|
+| A fifth of all CPU in a start went into PBKDF2. Netty passes a server's key through a PKCS #12 store in memory, for each of a group's two ports. | The store is of the type JKS. PBKDF2 is gone from the profile. | A key manager of our own would have converted the key at each handshake. |
+| A group parsed and verified the roster's copies, of 300 KB each, about ten times in a start and three times at a change. Some of that was under a lock of the whole process. | A process remembers the last two that it has parsed, by their contents. | |
+| With groups 1 to 20 down, 64 groups call group 0, which keeps 16 of each member's. Each that was evicted called again after a second, which by arithmetic is over 300 handshakes a second for each of its nodes. Calls that timed out in a start were repeated as soon. | Such a caller waits about an eighth of a second for each group that may be calling. That is eight calls a second from a member, in an exchange of any size. | More places would only move the limit, and take files from every group. |
+| `roster status --wait` asked all 1,001 nodes four times a second, and succeeded only if all answered in one round. At 99.9% each they do so 37% of the time. | It asks again only in the groups that it awaits. Each group is still judged by one round. Above 60 nodes it lists only those that are not done. | To remember single nodes would mix answers from different moments within a group. |
+| A proposal of new keys costs 1 KB of the authority's share for each group. Seven used up a year's share, and from 250 groups on none fitted. | From level 4 the share has 8 KiB more for each further group. That is about fifteen such proposals a year at 143 groups, and six or more at any size. | A lower weight would have been false, since a replayer does keep that much. |
+| Each such change adds about 17 KB to every receipt, of 3.4. | The commands leave the changes out once one is over 8 KiB, and say so. `--no-small` keeps them. The library is as it was. | A tree over a change's nodes would let a receipt carry only its own group's. That is the right cure, and takes new formats in three verifiers. |
+
+Each change's own gain was not measured in a run, but for the first.
+
+## What was left as it is
+
+- **A revocation exits 1 while a group has no quorum**, and names those groups. It is in force in all others, and a group that returns takes no slice until it has asked its parent. To report success would be false.
+- An approval of the next change of the roster still needs a quorum of every group in one round. A file could remember the groups that have finished, but a group without a quorum is a good reason to wait.
+- A client that uses every group holds three connections in each, and opens them within seconds. Nothing there broke.
+
+## The question for separate machines
+
+On one machine every step that all replicas take at once is bound by its cores: a start costs about 1.3 CPU seconds a replica, and a change of keys about 0.2. So the long waits below say little.
+**Is the slowest message in a change of keys, and in a start of all at once, within 2 s when each replica has a core?** And do the groups below twenty stopped ones still trim? They need the stamps of five nodes of group 0 within 3 s, and take turns there.
+The first does not need a thousand machines: 21 groups on 147 cores, with a roster of 143, would answer it. The second needs 85 groups and a short retention, and fits one machine.
