@@ -20,7 +20,25 @@ Fourteen publishers and fourteen subscribers use a fourteenth of the groups each
 
 ## The runs
 
-RUNS
+### Rehearsals with 490 replicas
+
+These had 70 groups in 70 processes, a heartbeat of 300 ms and 70 messages a second, on 16 cores of a busy Xeon, with the data in memory. A cell is the step's length, and its slowest message from being due until both subscribers had it.
+
+| Step | Before the changes to starts, rosters and callers | With them, while the machine's other half was overloaded |
+|---|---|---|
+| Start all | 40 s | 56 s |
+| Calm | 9.3 cores; 28 ms | 10.9 cores; 78 ms |
+| `tally status` | 3.7 s; 186 ms | 4.8 s, and it exited 1; 338 ms |
+| A member is frozen | 5 s; 647 ms | 5 s; 819 ms |
+| It wakes | 9 s; 1.2 s | 10 s; 3.2 s |
+| The vote on its new keys | 21 s; 918 ms | **127 s; 88 s** |
+| The change of its keys | 26 s; **16.9 s** | Not reached |
+| Ten groups stop, and an app is revoked | 22 s; 1.9 s elsewhere | |
+| All are killed and started | 67 s; 59 s | |
+
+A limit on their time ended both before the checker's verdict. A run of 49 replicas had no violation.
+**In the second, the exchange collapsed for a minute and a half.** Nodes lost their quorums, and over 20,000 warnings told of handshakes between peers that took more than their 5 s. It recovered by itself. What set it off was not traced, and main had changed in between.
+Each failed handshake has been paid for, and a node makes its 30 again at once. So **handshakes between peers still have no fixed share**, which is the next thing to mend.
 
 ## What was mended
 

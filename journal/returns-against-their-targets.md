@@ -4,7 +4,7 @@ Each target that was set for backlogs and for a thousand replicas, with what was
 
 | Measure | Target | Measured | Verdict |
 |---|---|---|---|
-| The live p99 while 2,000 subscribers catch up from the voters | 1.5 times the calm | 2.6 and 5.8 times | **Missed**, with [two designs](#the-return) |
+| The live p99 while 2,000 subscribers catch up from the voters | 1.5 times the calm | 2.6, 4.3 and 5.8 times | **Missed**, with [two designs](#the-return) |
 | The same with mirrors | 1.2 times | 5.8 and 1.85 times | **Missed**, [below](#the-return) |
 | The voters' part of that backlog | Under 5% | 14% | **Missed**, below |
 | Served for a CPU second | 800 MB | 310 MB with one message in each batch | **Missed**, with [two designs](#serving-and-verifying) |
@@ -13,7 +13,7 @@ Each target that was set for backlogs and for a thousand replicas, with what was
 | One subscriber at 200 ms | 100 MB/s | 161 MB/s | Met. A rebuild has a [fixed share](fixed-shares-for-recovery.md), and was not measured here. |
 | 20,000 topics in one subscriber | 1 s | 0.5 to 0.7 s, and 1.7 s in a new JVM | Met [once the code is compiled](#twenty-thousand-topics) |
 | A lost store's refill | 100 MB/s | 87 MB/s, and 180 at its end | **Missed** narrowly, after [two rounds](refilling-a-store.md) |
-THOUSAND
+| At about 1,000 replicas: publishes that fail; the slowest message in a freeze | None; 2 s | See [the runs](a-thousand-replicas.md#the-runs) | |
 
 ## The return
 
@@ -32,17 +32,28 @@ This is `tools/return-run --returning-yield` on the calm machine, with each node
 
 So reading is under a third of what a return adds, and it was the only part with a low priority. Seven nodes' additions come to ten cores, on a machine that the live clients share. *Wrong guess:* that the handshakes were the rest. The p99 stayed above 100 ms for five seconds after they had ended.
 
-RESTING
+**The second design** gives reading a fixed share: [each reader rests](resting-between-backlog-reads.patch) three times as long as it has read. These are one run each, on 16 cores of the busy machine, at 5,000 messages a second and with no violation.
+
+| Readers of backlogs | Live p99 before; in the worst 5 s | Ratio | All back in |
+|---|---|---|---|
+| At a low priority, as shipped | 27; 114 ms | 4.3 | 5.6 s |
+| And resting | 28; 89 ms | 3.2 | 21.4 s |
+
+It lost: the return takes four times as long, and the target is as far off. In both runs nearly every bad second of the return had a pause of 43 to 62 ms in some node, and the seconds without one were mostly as in the calm.
+**So one pause of one node is already twice the calm's p99**, and no pacing can meet 1.5 while a return brings one about.
 
 **With mirrors** the p99 went from 50 to 92 ms, and all were back in 15.7 s. The mirrors sent 3,315 MB, and the voters' new counter showed 556 MB. That includes the last seconds of the log, which no store has yet, and which would be nothing beside three days.
-Subscribers left a mirror 914 times, always because it had not answered in time. The benchmark had given the mirrors the same idle priority as the 2,000 subscribers, who so starved them. Mirrors now run above those, and below the nodes. MIRRORS
+Subscribers left a mirror 914 times, always because it had not answered in time. The benchmark had given the mirrors the same idle priority as the 2,000 subscribers, who so starved them. Mirrors now run above those, and below the nodes. That has not been run.
 The nodes still make 6,000 handshakes, which no mirror can take from them.
 
-What is left to try is [resumed sessions](resumed-sessions.patch) together with fewer copies of each range, since the pauses follow what is allocated. Whether any of it matters once subscribers have machines of their own has not been measured.
+What is left to try is a collector without such pauses, as `jvm.options` describes, and ranges in buffers that are used again. Whether any of it matters once subscribers have machines of their own has not been measured.
 
 ## Serving and verifying
 
-SERVING
+The [roofline](reading-a-backlog.md#the-roofline) is 1,000 MB for a CPU second, with no room for the index, a copy or the collector. Plain frames gave 310 to 349 MB, and slim ones 309 to 318.
+With the large batches that `tally publish` makes, a node on the overloaded Xeon gave 142, 183, 290 and 293 MB in four passes of 1.2 GB, as its code was compiled. So the work for each batch is not what is in the way.
+A mirror is the second design, since it sends blocks as they are stored. It gave 41 and 46 MB in the two returns, which its compiler and 2,000 handshakes swamp. A run with a warm one did not end in time.
+Either copies each byte four times or more. To send from the page cache without a copy takes TLS in the kernel, which was not tried.
 
 A subscriber's five signatures for each range of 256 batches are 1.2 of the roofline's 3.1 µs. One certificate for several ranges would lift that roofline to about 500 MB, but would hold back more unverified data. **It was not tried.**
 
