@@ -61,3 +61,53 @@ The same rig ran at 55,000 a second, and all nodes changed one setting every 4.5
 | The store applies 8 MiB at a time | 20, 37 | 1.81 |
 
 Steps with the same setting differed by up to half in the p99, so only the shorter waves stand out, in the median. They cost 7% here, and 15 to 40% [with seven members](waves-in-step.md#keeping-in-step).
+
+## Runs on 32 cores
+
+Two such machines were used, and the host kept their cores waiting in nearly every run. "Wait" is how long, in seconds summed over the cores. Under 20 is calm. Delays are the p50 and p99 in ms.
+
+**Whether 073fec630 is slower than e5fc271fd is still open.** They ran `peak` at 50,000 a second in turn, with a tenth of the clients and no violation.
+
+| | First pair | Second | Third |
+|---|---|---|---|
+| e5fc271fd | 20, 38; wait 37 | 23, 44; wait 44 | 28, 1,057; wait 39 |
+| 073fec630 | 26, 52; wait 36 | 44, 449; wait 142 | 23, 45; wait 27 |
+
+The medians of their p99s are 44 and 52 ms, but each had a run that was ten times worse. The brokers' CPU had medians of 335 and 328 s.
+
+The second machine ran today's code, with a retention of 10 s so that its memory would last. Only the last run was calm.
+
+| Run | Wait | Result |
+|---|---|---|
+| Six cores and two groups, twice | 252, 186 | Behind at once, with 81,000 of 110,000 and 132,000 of 170,000 carried. So the comparison of turns and relays that they were for never began. |
+| One member on eight cores (`alone=8 cores=6`), with two groups and with three | 412 | Two were behind at 150,000. Three held it at 151, 338, and carried 163,000 of 200,000. |
+| One group at 110,000: 073fec630, then today's code | 96 | Both were behind, with 86,000 and 99,000 carried. |
+| `firehose` on 20 cores, at 125,000, 150,000 and 175,000 | 480 | 131, 234; 253, 1,393; and 191, 1,049. None had a failure or a violation. |
+| Six cores and two groups | 0.6 | 17, 34 at 110,000; 48, 143 at 170,000; 86, 189 at 200,000. It carried 204,000 of 215,000, 222,000 of 230,000 and 188,000 of 250,000. |
+
+That run is better than [the earlier one](following-the-bottleneck.md#every-run) at 110,000, and worse at 170,000 and 200,000, where that had 87 and 152 ms. The earlier one trimmed nothing, and ran on another machine. **So short turns have not been shown to help a node that is nearly full.**
+
+`alone=8` had never been able to run at full size. All the rig's apps had one key, and a node allows a key only a quarter of its connections. Each of the rig's threads now has a key.
+
+**`firehose`** at 87,500 a second on 16 busy cores took 17 µs in each node, and 58 in the clients, of which two fifths are signatures. That makes 176 µs, and 200,000 a second on 20 cores would allow 100. In a node, SHA-256 had 11%, copies 8% and signatures 11%.
+
+## A quiet node
+
+Seven nodes took 20 messages a second on disk for seven minutes, on crowded cores and with a profiler. A node's cores were 0.30 in its first minute, 0.22 in the second, 0.18 in the third, and 0.13 to 0.15 from the fourth on, by the profile.
+The compilers had 43, 34 and 25% of the first three, and under a tenth from the fifth on. So the 0.27 that [was reported](several-groups-in-a-node.md#a-quiet-group-the-aim-was-missed) is that of a cold node. On the second machine above, a node took 0.23 in its third minute, with a p99 of 28 ms.
+
+**The aim of 0.1 is missed, and nothing was changed for it.** A warm node spends 35% in `votes`, 27% in the replica and 13% in `disk`, and wakes its threads 60 times for a message. The ideas on that page come to about a seventh of it.
+
+## Several groups are still not the default
+
+A group carries about 110,000 messages a second, and partitions never move. That speaks for founding with several on large machines.
+On one machine, a second group costs nodes and apps about 23% more CPU at 25,000 a second, with all 17,200 clients. The promise check and the fault workloads [held with two groups](several-groups-in-a-node.md#faults-with-two-groups).
+
+Separate machines decided against it. Each member had three of 8 cores, whose network is a tunnel on those cores. At half of the peak, one group in each node had a p99 of 336 ms, and two had 3.8 s. Each is one run.
+*Wrong guess:* we had advised two for the whole peak, from the replica's CPU alone. Two groups send twice the votes and hold twice the connections, and the rig on loopback hardly charges for either.
+
+## What to try next
+
+1. **Three threads for clients on six cores.** At 170,000 the two ran or waited 91% of the time, while a core was idle. The one earlier trial added a thread for peers too, and had no short turns.
+2. **The runs that are still owed,** on a machine whose wait is under 20 s: `alone=8 cores=6` with the clients on the other six cores, and short turns at 170,000 and above.
+3. **A node on a real disk** was not timed at these rates.

@@ -3,7 +3,7 @@
 **Problem.** One replica's thread gives way at about 110,000 messages a second, while half of six cores are idle. A prototype that ran two groups in one process carried 200,000 on the same cores.
 It could not ship: one group's restart closed the other's sockets, each group believed that the whole heap and disk were its own, and every group cost its operator another file, service, port and set of commands.
 
-**Outcome.** A node hosts a list of groups, which start and stop without each other. A founding can offer one for every four cores, but the guide does not yet make that the default. **A quiet node is no cheaper than it was**, and a second group makes it a third dearer.
+**Outcome.** A node hosts a list of groups, which start and stop without each other. A founding can offer one for every four cores, but the guide [does not make that the default](every-pass-over-a-message.md#several-groups-are-still-not-the-default). **A quiet node is no cheaper than it was**, and a second group makes it a third dearer.
 
 ## How groups share threads
 
