@@ -50,7 +50,7 @@ The same rig ran at 55,000 a second, and all nodes changed one setting every 4.5
 |---|---|---|
 | Turns of the usual length | 22, 43 | 1.79 |
 | Short turns, but for the clients' threads. The rows below add one change to this. | 20, 41 | 1.81 |
-| Turns of 1 ms for those too, as shipped | 19, 37 | 1.79 |
+| Turns of 1 ms for those too | 19, 37 | 1.79 |
 | A relay a third of an interval before the usual one | 21, 40 | 1.85 |
 | A relay after the usual one, an eighth of an interval before the wave | 18, 33 | 1.77 |
 | Relays that always leave a third of an interval ahead | 19, 42 | 1.76 |
@@ -75,7 +75,7 @@ Two such machines were used, and the host kept their cores waiting in nearly eve
 
 The medians of their p99s are 44 and 52 ms, but each had a run that was ten times worse. The brokers' CPU had medians of 335 and 328 s.
 
-The second machine ran today's code, with a retention of 10 s so that its memory would last. Only the last run was calm.
+The second machine ran today's code, but still with the store's long turns, and with a retention of 10 s so that its memory would last. Only the last run was calm.
 
 | Run | Wait | Result |
 |---|---|---|
@@ -109,5 +109,5 @@ Separate machines decided against it. Each member had three of 8 cores, whose ne
 ## What to try next
 
 1. **Three threads for clients on six cores.** At 170,000 the two ran or waited 91% of the time, while a core was idle. The one earlier trial added a thread for peers too, and had no short turns.
-2. **The runs that are still owed,** on a machine whose wait is under 20 s: `alone=8 cores=6` with the clients on the other six cores, and short turns at 170,000 and above.
+2. **The runs that are still owed,** on a machine whose wait is under 20 s: `alone=8 cores=6` with the clients on the other six cores, and short turns, as they ship, at 170,000 and above. Take them out if they lose there.
 3. **A node on a real disk** was not timed at these rates.

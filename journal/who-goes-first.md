@@ -3,7 +3,7 @@
 **Problem.** A node's threads waited for cores while a third of its machine was idle. A wave is a chain of short steps on six threads, and it wakes them just when the store, the clients' threads and the next wave are at work.
 Linux lets a running thread finish a turn of 2.8 ms, so each of a round's three hand-overs could wait that long. The p99 of a sync in memory was 3.6 ms, at a median of 0.2.
 
-**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On full cores the three rounds of votes take 0.6 of the time, and the p99 falls by a seventh to a quarter. It saves no CPU.
+**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On busy cores the three rounds of votes take about two thirds of the time, and the median delay falls by a seventh. The p99 fell by up to a quarter in some series, and not at all in others. It saves no CPU, and **has not been shown to help a node that is nearly full.**
 
 ## The options
 
@@ -17,14 +17,28 @@ A cell has the median p99 of two or three such steps in ms, and then the sum of 
 | Those at a niceness of 10, and short turns for votes and proposals | 30; 3.7 | 51; 6.7 | 50; 6.0 | 65; 10.0 | 52; 5.8 |
 | That, and the clients' threads at a niceness of 4 | 34; 3.8 | 50; 5.8 | | | |
 | No niceness. Turns of 20 ms for the store, and the short ones | | | 57; 5.9 | 93; 13.1 | 63; 7.4 |
-| **That, and turns of 1 ms for the clients' threads** | | | 45; 5.3 | 103; 15.0 | 49; 6.1 |
+| That, and turns of 1 ms for the clients' threads | | | 45; 5.3 | 103; 15.0 | 49; 6.1 |
 
 The second run met a disturbance in one step of each of its last two rows, with a p99 of 128 and 140 ms. Their other steps had 58 and 66.
 
 **A low priority for the store lost,** although it was the lead to follow. It gains less than short turns do. It also cannot be undone without a privilege, so a store that fell behind would need a second pool of threads, and a rule for when to use it.
-A long turn does the same job and takes nothing from the store's share, so there is nothing to rise with the backlog.
+Short turns for the others take nothing from the store's share, so there is nothing to rise with the backlog.
 
 *A wrong reading, earlier:* [short turns had been tried](waves-in-step.md#other-things-that-were-tried), and gained 2%. That was on 32 idle cores which the nodes shared, where a waking thread nearly always finds a free one.
+
+## The store's long turns were taken back
+
+A later run repeated the last row, on a host that was busier still. Cells have each step's p99 in ms.
+
+| | 55,000 a second | The rounds | 72,000, which was all that it could carry |
+|---|---|---|---|
+| Turns of the usual length | 60, 64, 51, 46, 56, 47 | 9.1 | 136, 156, 196 |
+| Short turns, and 20 ms for the store | 79, 90, 45, 54, 52, 50 | 6.2 | 106, 4,145, 212, 754 |
+| That, and a late second relay | 77, 85, 46, 41, 69, 52 | 6.4 | 2,966, 6,619, 315, 471 |
+
+Both collapses at 72,000 began in a step with the second relay, and the steps of the middle row followed those. So the run does not show which change did harm, or whether the host did. The second relay was not shipped.
+But the outliers of the earlier series also fell mostly on steps with the store's long turn. It is the one setting that lets a thread keep a core for longer than before, and a kernel may protect all of it from a thread that has had its share.
+So the store keeps the kernel's usual turns, as a precaution.
 
 ## What the JVM's options cost
 

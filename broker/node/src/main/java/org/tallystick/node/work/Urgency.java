@@ -29,11 +29,11 @@ public enum Urgency {
     /** It has the most to do, and would otherwise keep a core from those above for 3 ms at a time. */
     CLIENTS(1_000, 0),
 
-    /** No message waits for it, but it must keep up. */
-    BULK(20_000, 0),
+    /** No message waits for it. A length of 0 asks for the kernel's usual turns, which are the longest here. */
+    BULK(0, 0),
 
     /** Beside a busy thread of any other kind, it gets a tenth of a core. */
-    SPARE(20_000, 10);
+    SPARE(0, 10);
 
     // The kernel's struct sched_attr, in its first form.
     private static final int ATTRIBUTES_BYTES = 48;

@@ -32,7 +32,7 @@ final class UrgencyTest {
     void itChangesTheTurnsOfOneThreadAndNotItsShare() throws Exception {
         Seen usual = seenAfter();
         assertThat(seenAfter(Urgency.VOTES)).isEqualTo(new Seen(200_000, usual.priority));
-        assertThat(seenAfter(Urgency.BULK)).isEqualTo(new Seen(20_000_000, usual.priority));
+        assertThat(seenAfter(Urgency.VOTES, Urgency.BULK)).isEqualTo(usual);
         assertThat(seen()).isEqualTo(usual);
     }
 
