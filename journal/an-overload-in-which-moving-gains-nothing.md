@@ -42,6 +42,24 @@ A node's own apps waited 3.4 s for admission, and other members' apps 0.1 to 0.6
 
 The two changes were not measured apart. In the story `bare-quorum`, where a third of the traffic are guests in an overload, the rule for guests made no clear difference: 7,064 and 8,125 ms with it, and 7,474 and 7,516 without, on two seeds.
 
+## When the nodes are short of CPU
+
+In the runs above, pongs came in time. So a story gave each node one core, and offered 28,000 messages a second for 12 s, where about 17,000 fit. It is in the probes' patch, and its costs are simulated.
+Pongs then took 0.1 to 2 s, so clients took their members for silent. Silence is free: a publisher sent a copy of every slice, moved when the standby answered first, forgot its patience with the move, and began again.
+
+| With the two changes above | Acknowledged a second, in steps of 4 s | Moves | The slowest message |
+|---|---|---|---|
+| As it was | 8,620; 8,620; 8,590 | 500 | 23.4 s |
+| A standby stops acknowledging when its hedge is settled, and not 10 s later | 8,820; 8,820; 9,365 | 480 | 22.1 s |
+| A late pong gives the next four times as long | 10,175; 10,575; 12,130 | 10 | 21.1 s |
+| **Both** | **10,735; 13,840; 15,540** | 26 | 18.3 s |
+| No hedge at all, as a bound | 13,960; 16,700; 19,590 | 14 | 15.7 s |
+
+So this is where a budget belongs, though the first design had left silence free. The grace is kept apart from the patience, or a liar could lengthen that by answering pings late. A real freeze is still left on a standby's notice, which the grace does not delay.
+
+In an earlier form of the story, three variants did no better: to keep the patience across a move, to count only the late pongs of the member in use, and to go to 4 s at once.
+**The rest is missed:** the first seconds carry three quarters of the bound, since each client must be wrong once. The thread that serves clients is the limit there, and it gets only a third of the core.
+
 ## The freeze
 
 On the calm machine, with 17,200 clients. Times are in ms after the freeze, as the first, the median, nine in ten, and the last.
@@ -53,6 +71,8 @@ On the calm machine, with 17,200 clients. Times are in ms after the freeze, as t
 
 A client gives its home 25 ms and a round trip for its pong. One that asks no questions knew that round trip only from its handshake, which had taken over 100 ms in the crowd at the start.
 One more sample did little, probably because it fell in that crowd too. So the client now pings up to six times, ever more rarely, until the home proves to be near. That replaced the sample that only prepared publishers took.
+
+On the lane, with 7,200 clients and those pings, the last client of one frozen member had moved after 225 ms, and the slowest message took 239. With two frozen it took 680 ms, on cores that had no rest.
 
 *Wrong guess:* that the standby's pong was the cost. It adds 3 to 33 ms, so it stays.
 
@@ -69,7 +89,8 @@ If the second member is frozen too, the third is dialled after 3.25 s, where it 
 ## Liars that spam
 
 On the lane, the liars were ignored 0.1 s after their first lie, and given up only 0.5 s after that. Their peers waited for a silence that they were causing themselves, and the flood had stretched the allowance for it. The slowest message took 1,892 ms.
-A node now misses a peer as soon as it ignores it. In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and the slowest message from 916 or 985 to 835. Other changes lie between those runs.
+A node now misses a peer as soon as it ignores it, and the next such run took 1,090 ms. The compilers fill the lane at the first lie, so both are far above the calm machine's.
+In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and the slowest message from 916 or 985 to 835. Other changes lie between those runs.
 
 ## The misses
 
@@ -77,4 +98,13 @@ A node now misses a peer as soon as it ignores it. In the story `spam`, the p99 
   The detector subtracts a peer's round trip, and then allows three more. Without those it would gain about 130 ms, which was not tried. The rest is distance, so 600 ms needs a round less too.
 - **`equivocate`**, on the lane: 865 ms for most, and 1,327 for one partition. The liars are given up after 310 ms, on the evidence. Their partitions have open locks, so they take the long way, and started from 100 to over 240 ms later at about 3 in a millisecond.
   The one partition was in its ninth view, under an honest leader, and why it waited was not found.
-- **Fewer controls.** Nothing here lets one go. Each kind of win in the client, and each rule of admission, has a test that fails without it.
+- **`flood`**, on the lane: the p99 of all traffic rose from 16 ms to 440 and 315 in the flood's first two seconds, and was then 30 to 60. No leader changed. That is much as before.
+- **Fewer controls.** There are five more: the guests' wait, the grace for a pong, the release of a standby, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
+  Each kind of win in the client, and each rule of admission, has a test that fails without it, so none was deleted.
+- **KB-20** stays. Its test allows 257 slices under way from the first round on, and a leader learns nothing before that round ends.
+
+| A third look at KB-20 | Why it was not built |
+|---|---|
+| A window that grows with what f + 1 homes have under way | It passes the test, and needs no format. But one member whose many apps write to one partition would get 256 slices in a round, or 1,280 a second between sites 200 ms apart. |
+| A window that doubles while rounds stay quick | It would end the harm on real machines. Checks take no time in the test, so that would still fail. |
+| A window that doubles from 256 until a follower says that tags fail | It passes, and costs an honest burst a few rounds. It needs a new message at level 4, more than 2 MiB of waiting room for each pair, and lines behind the safety wall, which is full. This is the one to build. |

@@ -12,4 +12,4 @@ To count signatures in place of slices would spare most bursts, since the slices
 
 **Test.** `UntaggedSlicesTest#soDoesAFloodWhoseTagsAreWrongForTheFollowers`, marked as expected to fail.
 
-**A second look** is in [the page on turns](../turns-credits-and-first-messages.md#kb-20-stays). It has the one design that remains.
+**A second look** is in [the page on turns](../turns-credits-and-first-messages.md#kb-20-stays). A [third](../an-overload-in-which-moving-gains-nothing.md#the-misses) has the design to build.

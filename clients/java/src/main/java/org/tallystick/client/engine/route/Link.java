@@ -262,7 +262,7 @@ public final class Link implements Network.Receiver {
     }
 
     /** After a move, any hedge here is over, and a notice about the new member in use matters more. */
-    void standByAfresh() {
+    public void standByAfresh() {
         warnedAtMicros = Long.MIN_VALUE / 2;
         if (publishedAtMicros != Scheduler.NEVER) {
             forgetSlices();
@@ -430,6 +430,9 @@ public final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = scheduler.now();
+        if (pongDueMicros < heardAtMicros && standing != null) {
+            route.delay.onLatePong(heardAtMicros - pongDueMicros);
+        }
         pongDueMicros = Scheduler.NEVER;
         if (standing != null) {
             unheardOf.clear();

@@ -8,6 +8,7 @@ import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -275,13 +276,33 @@ class HeldStandbysTest {
         assertThat(standbys()).hasSize(2);
     }
 
+    /** Every member is short of CPU, and takes 0.4 s to read anything. */
     @Test
-    void aStandbyStopsAcknowledgingSoonAfterAHedge() {
+    void aSilenceThatProvedFalseIsNotHedgedAgainUntilAnswersArePrompt() {
+        exchange.nodes.forEach(node -> node.distanceMillis = 400);
+        exchange.orderingMillis = partition -> 50;
+        publish();
+        exchange.runFor(2_000);
+        exchange.nodes.forEach(node -> node.received.clear());
+        IntStream.range(0, 10).forEach(i -> publish());
+
+        assertThat(exchange.nodes).filteredOn(node -> !node.received.isEmpty()).hasSize(1);
+
+        exchange.nodes.forEach(node -> node.distanceMillis = 0);
+        IntStream.range(0, 10).forEach(i -> publish());
+        exchange.nodes.get(app.member).isFrozen = true;
+
+        assertThat(publish()).isLessThan(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12_000})
+    void aStandbyStopsAcknowledgingSoonAfterAHedge(int millis) {
         exchange.orderingMillis = partition -> 900;
         publish();
         assertThat(standbys()).anyMatch(node -> !node.received.isEmpty());
         exchange.orderingMillis = partition -> 0;
-        exchange.runFor(12_000);
+        exchange.runFor(millis);
         var said = new ArrayList<ToClient>();
         standbys().forEach(node -> node.says = message -> said.add(message) ? message : null);
         publish();
