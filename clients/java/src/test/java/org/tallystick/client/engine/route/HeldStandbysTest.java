@@ -276,17 +276,17 @@ class HeldStandbysTest {
         assertThat(standbys()).hasSize(2);
     }
 
-    /** Every member is short of CPU, and takes 0.4 s to read anything. */
+    /** Whichever member is in use is short of CPU, and takes 0.4 s to read anything. */
     @Test
     void aSilenceThatProvedFalseIsNotHedgedAgainUntilAnswersArePrompt() {
-        exchange.nodes.forEach(node -> node.distanceMillis = 400);
-        exchange.orderingMillis = partition -> 50;
-        publish();
-        exchange.runFor(2_000);
-        exchange.nodes.forEach(node -> node.received.clear());
-        IntStream.range(0, 10).forEach(i -> publish());
+        for (int i = 0; i < 5; i++) {
+            exchange.nodes.forEach(node -> node.distanceMillis = 0);
+            exchange.nodes.get(app.member).distanceMillis = 400;
+            publish();
+            exchange.runFor(1_000);
+        }
 
-        assertThat(exchange.nodes).filteredOn(node -> !node.received.isEmpty()).hasSize(1);
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
 
         exchange.nodes.forEach(node -> node.distanceMillis = 0);
         IntStream.range(0, 10).forEach(i -> publish());
