@@ -5,6 +5,27 @@
 
 The *calm machine* has 32 cores, with pinned nodes. The *lane* is 16 cores that all processes share, on a busy machine, at 0.4 of the rate. All data was in memory. No run had a violation, and no log was read back.
 
+## Results
+
+The calm machine first touched 100 GB of its memory. Each figure is one run. *Before* is c99def22f. *After* has all that this page describes, and also that day's other work on late nodes and on speed, so the pair does not say what gained what.
+
+| | Before | After | Target |
+|---|---|---|---|
+| `overload-twice`: thousands acknowledged a second, from the third second on | 104 to 174, and 131 on average | 169 to 237, and 199 on average | 90% of capacity |
+| The same in steps of 4 s | 147 133 127 123 119 140 137 | 207 198 203 195 200 196 198 | |
+| Publishes that were not accepted within 15 s | 2.03 million | 1.08 million | |
+| Clients that left a member as slow meanwhile; changes of leader | 1,011; 0 | 12; 0 | |
+| The backlog is gone | 25 s after the overload, when the run had ended | 17 s after it | |
+| Seconds that the machine waited for its host | 76 | 8 | |
+| `spam`: the slowest; the worst second's p99 | 881; 668 ms | 1,180; 477 ms | 600 |
+| `pause-long`, one frozen; its return | 299; 257 ms, in an earlier run | 375; 365 ms | 300 |
+| Two frozen; their return | 399; 305 ms, in an earlier run | 688; 422 ms | 300 |
+
+The rate no longer sinks, and with touched memory no leader changes. But 300,000 is now only one and a half times what is carried, and the generator's cores were full. The backlog drains at 130,000 to 170,000 a second, since only the busiest publishers have one. About 260 clients move then.
+
+**`pause-long` was worse, and why is not known.** Other traffic's p99 doubled too, and the clients waited a quarter longer for their cores. That run had no probes. The grace for a late pong is one suspect: a client that started in a crowd may keep it for a minute, and then depends on a standby's notice.
+Three pairs, with and without the grace, are the next step. `spam` gained nothing that one pair can show.
+
 ## Why the rate sank
 
 These four runs were made in this order on one fresh machine. Two had a switch that keeps a publisher from hedging while its member answers. Rates are thousands a second, in steps of 4 s from the start of the overload.
@@ -98,6 +119,7 @@ In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and
   The detector subtracts a peer's round trip, and then allows three more. Without those it would gain about 130 ms, which was not tried. The rest is distance, so 600 ms needs a round less too.
 - **`equivocate`**, on the lane: 865 ms for most, and 1,327 for one partition. The liars are given up after 310 ms, on the evidence. Their partitions have open locks, so they take the long way, and started from 100 to over 240 ms later at about 3 in a millisecond.
   The one partition was in its ninth view, under an honest leader, and why it waited was not found.
+- **The story `spam`** misses its p99 on seed 3: 105 ms against 103, and 114 before the grace. With two members ignored its median is 50 ms in place of 39, and single seconds range from 66 to 125. What makes those seconds was not found.
 - **`flood`**, on the lane: the p99 of all traffic rose from 16 ms to 440 and 315 in the flood's first two seconds, and was then 30 to 60. No leader changed. That is much as before.
 - **Fewer controls.** There are five more: the guests' wait, the grace for a pong, the release of a standby, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
   Each kind of win in the client, and each rule of admission, has a test that fails without it, so none was deleted.

@@ -15,6 +15,8 @@ In 58000165 no clock stepped, but the clocks were apart. The predecessor's start
 
 Seed 7100046 of 500 on 784482790 is another. Three of its four members had their clocks moved around the restart.
 
+So is `1 --clocks-apart --rosters` on 0433b73d7. The second process first heard a quorum 10 s after its start, when two of those three clocks had fallen 4 and 12 s behind.
+
 **An attempt that failed.** A process that had never been acknowledged yielded to nobody. The marked test passed, and [LIB-206](bug-lib-206.md) and [CORE-1401](bug-core-1401.md) came back: a replaced process was logged after its successor, which is worse than a stop.
 
 **Why no fact replaces the clocks.** The plan was to order starts by a record in the member's brief registers. It was designed and not built, since every rule without clocks fails in a more ordinary case.

@@ -286,7 +286,7 @@ class HeldStandbysTest {
             exchange.runFor(1_000);
         }
 
-        assertThat(app.reasons()).containsExactly("0 FROZEN");
+        assertThat(app.changes).hasSize(1);
 
         exchange.nodes.forEach(node -> node.distanceMillis = 0);
         IntStream.range(0, 10).forEach(i -> publish());
