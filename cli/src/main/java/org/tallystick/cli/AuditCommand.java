@@ -128,8 +128,7 @@ final class AuditCommand implements Callable<Integer> {
                     closed.add(topic);
                 } else {
                     throw new CommandException("Nothing was audited, because " + member + "/" + app.name()
-                            + " may not read " + topic.name() + ". Its readers are "
-                            + topic.access().readers() + ".");
+                            + " may not read " + topic.name() + ". " + TopicArguments.whoMayRead(topic, member, app));
                 }
             }
             try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
@@ -141,7 +140,7 @@ final class AuditCommand implements Callable<Integer> {
                     "Each member served all of that, and all copies are the same.");
             for (Topic topic : closed) {
                 System.out.println("NOT AUDITED  " + topic.name() + ", which " + member + "/" + app.name()
-                        + " may not read. Its readers are " + topic.access().readers() + ".");
+                        + " may not read. " + TopicArguments.whoMayRead(topic, member, app));
             }
             closedSince.reasons().forEach(reason -> System.out.println("NOT AUDITED  " + reason + "."));
             for (ProvenOffence found : report.summary().cases()) {

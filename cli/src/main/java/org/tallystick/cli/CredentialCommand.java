@@ -99,9 +99,7 @@ final class CredentialCommand {
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
-        if (isGuest) {
-            refuseAFullAppsName(app, authorityFile, roster, roster.memberName(member));
-        }
+        refuseTheOtherKindsName(isGuest, app, authorityFile, roster, roster.memberName(member));
         Function<AppId, TopicKeyring> keyringOf =
                 id -> lacksPass || isGuest ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
@@ -128,15 +126,28 @@ final class CredentialCommand {
         }
     }
 
-    /** Receipts, revocations and caps go by the name. */
-    static void refuseAFullAppsName(String app, Path authorityFile, Roster roster, String member) {
+    /**
+     * Receipts, revocations and caps go by the name. And a renewal that forgot {@code --guest} would hand an outsider all that its member has.
+     *
+     * @return whether the office has recorded any credential of that name
+     */
+    static boolean refuseTheOtherKindsName(
+            boolean isGuest, String app, Path authorityFile, Roster roster, String member) {
         var issued = new IssuedCredentials(authorityFile);
-        if (issued.of(roster.exchange(), member).stream()
-                .anyMatch(entry -> entry.app().equals(app) && entry.guestUntil() == null)) {
+        List<IssuedCredentials.Entry> namesakes = issued.of(roster.exchange(), member).stream()
+                .filter(entry -> entry.app().equals(app))
+                .toList();
+        if (namesakes.stream().anyMatch(entry -> isGuest == (entry.guestUntil() == null))) {
+            String name = member + "/" + app;
             throw new CommandException(
-                    "Nothing was done, because " + issued.file() + " records a full credential of " + member + "/" + app
-                            + ", which has all that its member's name is listed for. Give the guest a name of its own.");
+                    "Nothing was done, because " + issued.file() + " records "
+                            + (isGuest
+                                    ? "a full credential of " + name
+                                            + ", which has all that its member's name is listed for. Give the guest a name of its own."
+                                    : name
+                                            + " as a guest. To renew it, add --guest and --valid-for. Give a full app a name of its own."));
         }
+        return !namesakes.isEmpty();
     }
 
     @Command(description = "On the app's machine: check a credential, and make a profile of it and the app's keys.")

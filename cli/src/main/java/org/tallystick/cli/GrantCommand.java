@@ -67,6 +67,11 @@ final class GrantCommand implements Runnable {
             throw new CommandException(
                     "Nothing was done. Name the guest as MEMBER/APP, and its topics with --publish or --read.");
         }
+        if (proposal.hasAValidityWithoutUse()) {
+            throw new CommandException(
+                    "Nothing was done. A grant has no end of its own: it lasts until it is taken back, or the guest's credential expires."
+                            + " Give --valid-for to `tally credential issue`.");
+        }
         List<Change> changes = Stream.of(Right.values())
                 .flatMap(right -> (right == Right.PUBLISH ? publishing : reading)
                         .stream()
@@ -78,9 +83,12 @@ final class GrantCommand implements Runnable {
                 throw new CommandException("Nothing was done. That is the authority key of " + member + ", and only "
                         + name[0] + " decides on its guests.");
             }
-            if (!takesBack) {
-                CredentialCommand.refuseAFullAppsName(
-                        name[1], proposal.governance().authorityFile(), catalog.roster(), member);
+            if (!takesBack
+                    && !CredentialCommand.refuseTheOtherKindsName(
+                            true, name[1], proposal.governance().authorityFile(), catalog.roster(), member)) {
+                System.err.println(
+                        "Warning: no credential of " + guest
+                                + " is recorded beside this authority key. If the name is a slip, repeat this with --take-back.");
             }
             return changes;
         });

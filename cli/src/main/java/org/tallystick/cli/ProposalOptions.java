@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
 import org.tallystick.ledger.governance.Change;
 import picocli.CommandLine.Mixin;
@@ -19,7 +20,7 @@ final class ProposalOptions {
             paramLabel = "AGE",
             converter = Units.Age.class,
             description = "How long it stays open for votes. Default: 14d.")
-    private long validMillis = Governance.USUAL_VALIDITY.toMillis();
+    private @Nullable Long validMillis;
 
     @Mixin
     private SigningOptions signing = new SigningOptions();
@@ -28,11 +29,16 @@ final class ProposalOptions {
         return signing.governance();
     }
 
+    /** For a change that takes no vote. There it can only bound when a saved one may be submitted. */
+    boolean hasAValidityWithoutUse() {
+        return validMillis != null && !signing.savesIt();
+    }
+
     void propose(Change... changes) {
         propose((_, _) -> List.of(changes));
     }
 
     void propose(SigningOptions.Request request) {
-        signing.propose(reason, validMillis, request);
+        signing.propose(reason, validMillis == null ? Governance.USUAL_VALIDITY.toMillis() : validMillis, request);
     }
 }

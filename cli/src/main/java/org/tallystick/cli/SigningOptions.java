@@ -47,6 +47,10 @@ final class SigningOptions {
         return governance;
     }
 
+    boolean savesIt() {
+        return out != null;
+    }
+
     /** What a command asks for, given the catalog and the name of the acting member. */
     interface Request {
         List<Change> changes(Catalog catalog, String member);

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
@@ -19,9 +20,16 @@ final class TopicArguments {
         String member = client.roster().memberName(app.member());
         if (!topic.access().readers().includes(member, app.name())) {
             throw new CommandException("Nothing was written, because " + member + "/" + app.name() + " may not read "
-                    + name + ". Its readers are " + topic.access().readers() + ".");
+                    + name + ". " + whoMayRead(topic, member, app));
         }
         return topic;
+    }
+
+    /** For an app that may not. A guest is not told the list. */
+    static String whoMayRead(Topic topic, String member, AppId app) {
+        return app.isGuest()
+                ? GuestRights.howToGet(member)
+                : "Its readers are " + topic.access().readers() + ".";
     }
 
     /** With every partition that a quorum knows of. */

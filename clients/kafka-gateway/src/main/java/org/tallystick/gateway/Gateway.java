@@ -133,12 +133,20 @@ public final class Gateway implements AutoCloseable {
         List<String> unserved = apps.all().stream()
                 .filter(shared -> !shared.claim().isValid()
                         && !shared.claim().knowsItsHolder()
-                        && !shared.app().revoked().isDone())
+                        && !shared.app().revoked().isDone()
+                        && !isAGuestThatWaits(shared))
                 .map(shared -> shared.app().name())
                 .toList();
         return unserved.isEmpty()
                 ? listener.whyNobodyLogsIn()
                 : Optional.of("No quorum confirms that this gateway serves " + String.join(", ", unserved) + ".");
+    }
+
+    /** Until its first grant a guest has no topic for a claim. That must not take the gateway from its other users. */
+    private static boolean isAGuestThatWaits(RequestRouter.Shared shared) {
+        return shared.app().id().isGuest()
+                && !shared.claim().hasBeenHeld()
+                && shared.app().topics().isConfirmedLately();
     }
 
     /** Messages that it has not acknowledged may still be logged, and their producers send them again. */

@@ -215,8 +215,16 @@ public final class DecisionSpread {
             IntPredicate hasQuorum = answers -> Collections.frequency(holders.values(), true) >= route.members.quorum();
             QuorumQuery.runUntil(
                     route,
-                    id -> new ToNode.HeadProofQuery(id, Catalog.GOVERNANCE_PARTITION),
+                    id -> governance.readsExcerpts()
+                            ? new ToNode.ExcerptQuery(id)
+                            : new ToNode.HeadProofQuery(id, Catalog.GOVERNANCE_PARTITION),
                     (member, answer) -> {
+                        if (governance.readsExcerpts() && answer instanceof ToClient.Excerpt shown) {
+                            holders.add(
+                                    member,
+                                    shown.height() >= height && shown.excerpt().recovery() >= recovery);
+                            return true;
+                        }
                         holders.add(member, answer instanceof ToClient.HeadProof head && holdsAll(head.proof()));
                         return answer instanceof ToClient.HeadProof;
                     },

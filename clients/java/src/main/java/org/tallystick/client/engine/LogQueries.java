@@ -37,6 +37,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
@@ -570,11 +571,13 @@ public final class LogQueries {
     }
 
     /** Not {@link Failure#FORBIDDEN}, which is final and takes the governance log's proof. These members may only lag behind a grant. */
-    private static ClientException refused(Place place) {
+    private ClientException refused(Place place) {
         return new ClientException(
                 Failure.UNAVAILABLE,
-                "The members that were asked say that this app may not read " + place.name()
-                        + ". `tally topic list` shows its readers, and `tally propose access` changes them, or `tally topic readers` if it is encrypted.");
+                "The members that were asked say that this app may not read " + place.name() + ". "
+                        + (app.isGuest()
+                                ? GuestRights.howToGet(trusted.memberName(app.member()))
+                                : "`tally topic list` shows its readers, and `tally propose access` changes them, or `tally topic readers` if it is encrypted."));
     }
 
     ClientException tooFew(Place place) {

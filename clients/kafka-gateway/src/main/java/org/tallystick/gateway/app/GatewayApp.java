@@ -68,7 +68,7 @@ public final class GatewayApp {
         this.client = client;
         this.member = member;
         this.id = id;
-        this.topics = new KnownTopics(client);
+        this.topics = new KnownTopics(client, id.isGuest());
         this.numbers = new KafkaNumbers(client);
     }
 
@@ -192,9 +192,9 @@ public final class GatewayApp {
         });
     }
 
-    /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. librdkafka matches internal topics too, so the registers are left out. */
+    /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. librdkafka matches internal topics too, so all registers are left out, also those of guests. */
     public boolean lists(Topic topic) {
-        return policy.serves(topic, member) && allows(topic, Right.READ) && !keepsRegistersIn(topic.name());
+        return policy.serves(topic, member) && allows(topic, Right.READ) && !TopicCreationRules.holdsRegisters(topic);
     }
 
     /** Without that it opens no encrypted record. */

@@ -15,6 +15,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Failure;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
@@ -48,6 +49,7 @@ public final class KnownTopics {
     private record HostsQuestion(CompletableFuture<Void> answered, CompletableFuture<Void> awaited) {}
 
     private final TallyClient client;
+    private final boolean isOfAGuest;
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
 
     /** A topic is first found on one member's word, which may be from before a growth. */
@@ -73,7 +75,8 @@ public final class KnownTopics {
     /** From when a caller has waited in vain until a quorum answers. */
     private volatile boolean isInOutage;
 
-    KnownTopics(TallyClient client) {
+    KnownTopics(TallyClient client, boolean isOfAGuest) {
+        this.isOfAGuest = isOfAGuest;
         this.client = client;
     }
 
@@ -135,6 +138,11 @@ public final class KnownTopics {
     /** Whether it has long tried in vain to reach its first member. */
     public boolean isStranded() {
         return !hasHeard && System.nanoTime() - startedAtNanos > FIRST_LOOK_NANOS;
+    }
+
+    /** Whether a quorum has answered one of the last few looks. */
+    public boolean isConfirmedLately() {
+        return sight.confirmedAtNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos < FIRST_LOOK_NANOS);
     }
 
     /** Completes if that sight turns out to lack a growth, and is cancelled if a quorum bears it out. Cancel it to stop waiting. */
@@ -263,6 +271,11 @@ public final class KnownTopics {
             if (!read.possiblyStale()) {
                 read.value().topics.forEach(topic -> byName.put(topic.name(), topic));
                 lastSeen = read.value().all;
+                if (isOfAGuest) {
+                    // It is shown only the topics in which it still has a right.
+                    byName.replaceAll((name, known) ->
+                            read.value().all.byName.containsKey(name) ? known : known.with(Access.CLOSED));
+                }
                 sight = new Sight(read.value().grownAtHeight, OptionalLong.of(beganAtNanos));
                 return CompletableFuture.completedFuture(true);
             }

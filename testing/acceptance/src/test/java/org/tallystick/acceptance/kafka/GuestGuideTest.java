@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.acceptance.web.SecondVerifier;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.gateway.wire.Users;
 
 /** Types the blocks of docs/guides/guests.md in turn, and tries between them what the guest must not reach. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -113,6 +121,107 @@ class GuestGuideTest {
         tally("grant customs/forwarder --read north-port.berths" + SIGNED).failedSaying("has not allowed");
         tally("grant north-port/forwarder --read north-port.berths" + SIGNED).failedSaying("only north-port");
         tally("credential issue other --guest" + SIGNED).failedSaying("--valid-for");
+    }
+
+    @Test
+    @Order(2)
+    void aRenewalThatForgetsToSayGuestIssuesNothing() {
+        tally("credential issue forwarder --out forgot.profile" + SIGNED).failedSaying("as a guest", "--guest");
+        assertThat(folder.resolve("forgot.profile")).doesNotExist();
+    }
+
+    @Test
+    @Order(2)
+    void aRefusalToReadGivesAdviceThatFitsAGuest() {
+        tally("find customs.bookings --contains 4712" + AS_GUEST).failedSaying("may not read", "tally grant");
+        tally("receipt customs.bookings --offset 0 --out none" + AS_GUEST).failedSaying("may not read", "tally grant");
+    }
+
+    /** With several groups, its {@code tally status} asks that. */
+    @Test
+    @Order(2)
+    void itFindsNoGroupBehindThatHasEveryDecision() {
+        try (var guest = TallyClient.connect(folder.resolve("forwarder.profile"), ClientOptions.DEFAULT)) {
+            assertThat(guest.governance()
+                            .groupsBehind(Duration.ofSeconds(30))
+                            .join()
+                            .value())
+                    .isEmpty();
+        }
+    }
+
+    /** A consumer of a pattern would take them for its data. */
+    @Test
+    @Order(2)
+    void aFullAppsGatewayDoesNotListItsRegisters() throws Exception {
+        try (var admin = Admin.create(rig.settings())) {
+            assertThat(admin.listTopics().names().get())
+                    .contains("customs.advices")
+                    .noneMatch(name -> name.contains("registers"));
+        }
+    }
+
+    @Test
+    @Order(2)
+    void aGrantTakesNoEndThatItWouldNotKeep() {
+        tally("grant customs/forwarder --read customs.advices --valid-for 1h" + SIGNED)
+                .failedSaying("no end of its own");
+    }
+
+    @Test
+    @Order(2)
+    void aGrantToAnUnknownNameIsWarnedOf() {
+        assertThat(tally("grant customs/forwader --read customs.advices --out slip.vote" + SIGNED)
+                        .succeeded()
+                        .err())
+                .contains("no credential of customs/forwader");
+    }
+
+    @Test
+    @Order(3)
+    void aGatewaysUserWithoutAGrantLeavesItReady() throws Exception {
+        tally("credential issue haulier --guest --valid-for 1d" + SIGNED).succeeded();
+        new Users(folder.resolve("users")).set("haulier", "secret", folder.resolve("haulier.profile"));
+        int port = GatewayRig.freePort();
+        String http = "127.0.0.1:" + GatewayRig.freePort();
+        var ready =
+                HttpRequest.newBuilder(URI.create("http://" + http + "/ready")).build();
+        try (var _ = rig.startGatewayWithPasswords(port, "--http " + http);
+                var admin = Admin.create(rig.settings(rig.loginAs("haulier", port)));
+                var probe = HttpClient.newHttpClient()) {
+            assertThat(admin.listTopics().names().get()).isEmpty();
+            GatewayRig.until(
+                    "it was ready",
+                    () -> probe.sendAsync(ready, BodyHandlers.discarding())
+                                    .join()
+                                    .statusCode()
+                            == 200);
+        }
+    }
+
+    @Test
+    @Order(4)
+    void aGatewayStopsDescribingATopicWithTheLastRightInIt() throws Exception {
+        int port = GatewayRig.freePort();
+        try (var _ = rig.startGatewayWithPasswords(port);
+                var admin = Admin.create(rig.settings(rig.loginAs("haulier", port)))) {
+            tally("grant customs/haulier --read customs.advices" + SIGNED).succeeded();
+            assertThat(admin.describeTopics(List.of("customs.advices"))
+                            .allTopicNames()
+                            .get())
+                    .hasSize(1);
+            tally("grant customs/haulier --read customs.advices --take-back" + SIGNED)
+                    .succeeded();
+            assertThatThrownBy(() -> admin.describeTopics(List.of("customs.advices"))
+                            .allTopicNames()
+                            .get())
+                    .hasMessageContaining("TopicAuthorization");
+            tally("grant customs/haulier --read customs.advices" + SIGNED).succeeded();
+            assertThat(admin.describeTopics(List.of("customs.advices"))
+                            .allTopicNames()
+                            .get())
+                    .hasSize(1);
+        }
     }
 
     @Test

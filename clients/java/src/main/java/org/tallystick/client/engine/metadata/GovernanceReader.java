@@ -687,6 +687,11 @@ public final class GovernanceReader implements RouteUser {
                                 + ", so it can do nothing more. Only " + member + " can issue another.");
     }
 
+    /** True for a guest, which is shown nothing of the log itself. */
+    public boolean readsExcerpts() {
+        return excerpts != null;
+    }
+
     /** As far as it has read. It must not be kept. */
     public Catalog catalog() {
         return excerpts != null ? excerpts.catalog() : log.catalog();
