@@ -29,7 +29,7 @@ import org.tallystick.simulator.world.World;
 
 /**
  * Members who admit guests. Those of the usual topics keep their rights, so every promise holds for them. Those of one further topic gain and lose
- * the right to publish, or expire. All of them also ask about what is not theirs.
+ * their rights, or expire. All of them also ask about what is not theirs.
  */
 final class RandomGuests {
     private static final String TOPIC = "customs.bookings";
@@ -109,7 +109,7 @@ final class RandomGuests {
         AppId guest = dice.oneOf(shifting).id();
         if ((!areAllowed && guest.member() != 0) || dice.chance(0.15)) {
             areAllowed = !areAllowed;
-            enact(0, new AllowGuests(TOPIC, areAllowed));
+            enact(0, List.of(new AllowGuests(TOPIC, areAllowed)));
         } else {
             changeRightOf(guest);
         }
@@ -119,12 +119,15 @@ final class RandomGuests {
         boolean isGranted = granted.add(guest) || !granted.remove(guest);
         enact(
                 guest.member(),
-                new SetGuestRight(roster.memberName(guest.member()), guest.name(), TOPIC, Right.PUBLISH, isGranted));
+                Stream.of(Right.values())
+                        .<Change>map(right -> new SetGuestRight(
+                                roster.memberName(guest.member()), guest.name(), TOPIC, right, isGranted))
+                        .toList());
     }
 
-    private void enact(int member, Change change) {
+    private void enact(int member, List<Change> changes) {
         isDeciding = true;
-        exchange.enact(member, List.of(change), () -> isDeciding = false);
+        exchange.enact(member, changes, () -> isDeciding = false);
     }
 
     private void admitASteadyGuest() {

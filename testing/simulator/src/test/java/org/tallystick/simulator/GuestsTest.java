@@ -125,6 +125,18 @@ class GuestsTest extends SevenMemberStory {
         assertThat(read).hasSize(1);
     }
 
+    /** Its own library would stop asking. The audit sees what the node sends. */
+    @Test
+    void aClientThatAsksOnIsShownNothingAfterItsRight() {
+        PryingGuest.askAbout(List.of(releases), exchange.context(), CUSTOMS, guest.id());
+        set(Right.READ, false);
+        publishEverywhereAndWait(releases, "not for the guest");
+        PryingGuest.askAbout(List.of(releases), exchange.context(), CUSTOMS, guest.id());
+        exchange.runFor(SECOND);
+
+        assertHappened(Milestone.GUEST_REFUSED);
+    }
+
     @Test
     void twoLiarsCannotMakeItGiveUp() {
         liar(EAST_BANK, Lie.FORGED_ANSWER, Lie.SLICE_ANSWERED_UNSEEN);

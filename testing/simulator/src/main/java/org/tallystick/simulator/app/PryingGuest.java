@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToNode;
@@ -45,7 +46,9 @@ public final class PryingGuest {
                 new ToNode.Locate(7, partition, 0),
                 new ToNode.LocateTime(8, partition, 0),
                 new ToNode.HeadProofQuery(9, partition),
-                new ToNode.CheckpointQuery(10, partition, 0)));
+                new ToNode.CheckpointQuery(10, partition, 0),
+                new ToNode.SequenceQuery(14, new PublisherId(guest, 0), partition),
+                new ToNode.FinalSequenceQuery(15, new PublisherId(guest, 0), partition)));
         for (Topic topic : topics) {
             questions.add(new ToNode.PlacementQuery(11, topic.name()));
             questions.add(new ToNode.GrowthQuery(12, topic.name(), 0));

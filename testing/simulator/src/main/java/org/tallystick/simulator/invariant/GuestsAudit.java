@@ -3,6 +3,8 @@ package org.tallystick.simulator.invariant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tallystick.ledger.governance.AllowGuests;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
@@ -10,6 +12,8 @@ import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetGuestRight;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -22,8 +26,10 @@ public final class GuestsAudit {
     private final World world;
     private final Supplier<Catalog> latest;
 
-    /** Even one that a recovery has lost was once in force. */
+    /** Even one that a recovery has lost was once in force. Only after such a loss does the audit go by these. */
     private final Set<SetGuestRight> everProposed = new HashSet<>();
+
+    private boolean hasLostDecisions;
 
     GuestsAudit(World world, Supplier<Catalog> latest) {
         this.world = world;
@@ -36,23 +42,27 @@ public final class GuestsAudit {
         }
     }
 
+    void onDecisionsLost() {
+        hasLostDecisions = true;
+    }
+
     /** No run has two motions about one right under way at a time, so their numbers give their order. */
-    boolean mayPublish(AppId guest, int partition, long height) {
+    boolean has(Right right, AppId guest, int partition, long height) {
         Catalog catalog = latest.get();
         Topic topic =
                 catalog.historyOf(partition).map(history -> history.at(height)).orElse(null);
-        if (topic == null) {
+        String member = catalog.roster().memberName(guest.member());
+        if (topic == null || catalog.revocations().heightOf(member, guest) <= height) {
             return false;
         }
-        String member = catalog.roster().memberName(guest.member());
         boolean isGranted = false;
         boolean areAllowed = false;
         for (Decision decision : catalog.decisions().all()) {
             if (decision.state() == Decision.State.ENACTED && decision.height() <= height) {
                 for (Change change : decision.motion().changes()) {
                     if (change instanceof SetGuestRight set
-                            && set.equals(new SetGuestRight(
-                                    member, guest.name(), topic.name(), Right.PUBLISH, set.isGranted()))) {
+                            && set.equals(
+                                    new SetGuestRight(member, guest.name(), topic.name(), right, set.isGranted()))) {
                         isGranted = set.isGranted();
                     } else if (change instanceof AllowGuests(String name, boolean allowed)
                             && name.equals(topic.name())) {
@@ -63,15 +73,23 @@ public final class GuestsAudit {
         }
         return isGranted
                 && (areAllowed || topic.owner().equals(member))
-                && (topic.access().publishers().isEveryone()
-                        || topic.access().publishers().members().anyMatch(member::equals));
+                && (topic.access().of(right).isEveryone()
+                        || topic.access().of(right).members().anyMatch(member::equals));
     }
 
     /** Call it for all that a node says to a guest, before any lie is made of it. */
     public void onTold(AppId guest, ToClient answer) {
         boolean isItsOwn = switch (answer) {
-            case ToClient.Deliver deliver -> mayRead(guest, deliver.range().partition());
-            case ToClient.Fetched fetched -> mayRead(guest, fetched.partition());
+            case ToClient.Deliver deliver -> mayRead(guest, deliver.range());
+            case ToClient.Fetched fetched ->
+                fetched.range() == null ? mayRead(guest, fetched.partition()) : mayRead(guest, fetched.range());
+            case ToClient.Logged logged -> maySee(guest, logged.proof().header());
+            case ToClient.Latest latest ->
+                (latest.proof() == null || maySee(guest, latest.proof().header()))
+                        && (latest.expired() == null || mayUse(guest, latest.partition()));
+            case ToClient.SliceTrimmed trimmed ->
+                mayUse(guest, trimmed.proof().trim().partition());
+            case ToClient.FinalSequence last -> mayUse(guest, last.partition());
             case ToClient.Trimmed trimmed -> mayRead(guest, trimmed.proof().partition());
             case ToClient.Located located -> mayRead(guest, located.partition());
             case ToClient.HeadProof head -> mayRead(guest, head.partition());
@@ -100,22 +118,43 @@ public final class GuestsAudit {
         }
     }
 
-    /** A partition without a topic is one that a recovery has lost. */
+    /** A node shows a batch only once it has the decisions that the batch names, so a right that had ended by then does not do. */
+    private boolean mayRead(AppId guest, CertifiedRange range) {
+        return hadSince(range.last().header().governanceHeight(), Right.READ, guest, range.partition());
+    }
+
     private boolean mayRead(AppId guest, int partition) {
-        return partition != Catalog.GOVERNANCE_PARTITION
-                && latest.get()
-                        .topicOf(partition)
-                        .map(topic -> wasGranted(guest, topic.name(), Right.READ))
-                        .orElse(true);
+        return hadSince(0, Right.READ, guest, partition);
     }
 
-    private boolean mayKnow(AppId guest, String topic) {
-        return wasGranted(guest, topic, Right.READ) || wasGranted(guest, topic, Right.PUBLISH);
+    private boolean maySee(AppId guest, SliceHeader slice) {
+        return slice.publisher().app().equals(guest) || mayRead(guest, slice.partition());
     }
 
-    private boolean wasGranted(AppId guest, String topic, Right right) {
+    private boolean mayUse(AppId guest, int partition) {
+        return mayRead(guest, partition) || hadSince(0, Right.PUBLISH, guest, partition);
+    }
+
+    private boolean mayKnow(AppId guest, String name) {
+        return latest.get().everCreated(name).stream().anyMatch(topic -> mayUse(guest, topic.firstPartition()))
+                || Stream.of(Right.values()).anyMatch(right -> needsNoDecision(right, guest, name));
+    }
+
+    private boolean hadSince(long sinceHeight, Right right, AppId guest, int partition) {
+        Catalog catalog = latest.get();
+        Topic topic = catalog.topicOf(partition).orElse(null);
+        if (topic == null) {
+            return hasLostDecisions && partition != Catalog.GOVERNANCE_PARTITION;
+        }
+        return needsNoDecision(right, guest, topic.name())
+                || LongStream.iterate(catalog.head().height(), height -> height >= sinceHeight, height -> height - 1)
+                        .anyMatch(height -> has(right, guest, partition, height));
+    }
+
+    private boolean needsNoDecision(Right right, AppId guest, String topic) {
         String member = latest.get().roster().memberName(guest.member());
         return topic.matches(member + "\\.guests\\." + guest.name() + "\\.(brief-)?registers")
-                || everProposed.contains(new SetGuestRight(member, guest.name(), topic, right, true));
+                || (hasLostDecisions
+                        && everProposed.contains(new SetGuestRight(member, guest.name(), topic, right, true)));
     }
 }

@@ -67,7 +67,7 @@ public enum Invariant {
     ONLY_ALLOWED_PUBLISHERS,
     /** Once enough honest members have long known that a right is gone, no new batch makes use of it. */
     LOST_RIGHTS_STAY_LOST,
-    /** An honest node tells a guest nothing of the governance log, or of a topic in which it was never granted a right. */
+    /** An honest node tells a guest nothing of the governance log, or of a topic in which it never had a right, and shows it no batch from after its right to read. */
     GUESTS_SEE_ONLY_THEIR_OWN,
     /** A checkpoint's roots are those of the log that it describes. */
     CHECKPOINTS_ARE_TRUE,

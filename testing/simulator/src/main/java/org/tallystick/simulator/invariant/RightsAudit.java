@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
@@ -52,6 +53,7 @@ public final class RightsAudit {
 
     void onDecisionsLost() {
         catalog = new Catalog(founding);
+        guests.onDecisionsLost();
     }
 
     /** The height falls when a disk is lost. */
@@ -141,7 +143,7 @@ public final class RightsAudit {
     private boolean forbids(AppId app, int partition, long height) {
         String member = latest().roster().memberName(app.member());
         if (app.isGuest()) {
-            return catalog.revocations().heightOf(member, app) <= height || !guests.mayPublish(app, partition, height);
+            return !guests.has(Right.PUBLISH, app, partition, height);
         }
         List<String> allowed = catalog.historyOf(partition)
                 .map(topic -> topic.at(height).access().publishers().entries())
