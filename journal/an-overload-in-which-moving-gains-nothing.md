@@ -11,7 +11,7 @@ The calm machine first touched 100 GB of its memory. Each figure is one run. *Be
 
 | | Before | After | Target |
 |---|---|---|---|
-| `overload-twice`: thousands acknowledged a second, from the third second on | 104 to 174, and 131 on average | 169 to 237, and 199 on average | 90% of capacity |
+| `overload-twice`: thousands acknowledged a second, from the third second on | 104 to 174, and 133 on average | 169 to 237, and 199 on average | 90% of capacity |
 | The same in steps of 4 s | 147 133 127 123 119 140 137 | 207 198 203 195 200 196 198 | |
 | Publishes that were not accepted within 15 s | 2.03 million | 1.08 million | |
 | Clients that left a member as slow meanwhile; changes of leader | 1,011; 0 | 12; 0 | |
@@ -110,7 +110,7 @@ If the second member is frozen too, the third is dialled after 3.25 s, where it 
 ## Liars that spam
 
 On the lane, the liars were ignored 0.1 s after their first lie, and given up only 0.5 s after that. Their peers waited for a silence that they were causing themselves, and the flood had stretched the allowance for it. The slowest message took 1,892 ms.
-A node now misses a peer as soon as it ignores it, and the next such run took 1,090 ms. The compilers fill the lane at the first lie, so both are far above the calm machine's.
+A node now misses a peer as soon as it ignores it, and the next such run took 1,090 ms. The calm machine did not confirm that gain.
 In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and the slowest message from 916 or 985 to 835. Other changes lie between those runs.
 
 ## The misses
@@ -121,6 +121,7 @@ In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and
   The one partition was in its ninth view, under an honest leader, and why it waited was not found.
 - **The story `spam`** misses its p99 on seed 3: 105 ms against 103, and 114 before the grace. With two members ignored its median is 50 ms in place of 39, and single seconds range from 66 to 125. What makes those seconds was not found.
 - **`flood`**, on the lane: the p99 of all traffic rose from 16 ms to 440 and 315 in the flood's first two seconds, and was then 30 to 60. No leader changed. That is much as before.
+- **`slander`** is no miss. In 120 s of it on the lane no leader changed, and the slowest message took 164 ms. Its full ten minutes were not run.
 - **Fewer controls.** There are five more: the guests' wait, the grace for a pong, the release of a standby, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
   Each kind of win in the client, and each rule of admission, has a test that fails without it, so none was deleted.
 - **KB-20** stays. Its test allows 257 slices under way from the first round on, and a leader learns nothing before that round ends.
