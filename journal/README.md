@@ -115,7 +115,7 @@ Read these first.
 | [handed-keys-under-attack](handed-keys-under-attack.md) | A step counts from its batch's end, a waiting reader says why and reads on, and a publisher that may not read tries every step. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [growing-the-exchange](growing-the-exchange.md) | A view names its number of members, a replica ends at a resize as in a crash, and a newcomer fetches the history before it has a vote. | Holds |
-| [admitting-a-member](admitting-a-member.md) | A proof is judged by the members of its own view, a client asks for its quorum each time, and `tally` refuses only on the word of more than f. | Holds |
+| [admitting-a-member](admitting-a-member.md) | A proof is judged by the members of its own view, a client asks for its quorum each time, and `tally` refuses only on the word of more than f. | Amended by [a-vacant-seat](a-vacant-seat.md) |
 | [a-vacant-seat](a-vacant-seat.md) | A vacant seat holds a key that verifies nothing, a charter states its generation, and an heir gets a topic but never its keys. | Holds |
 | [letting-a-member-leave](letting-a-member-leave.md) | A vacant seat stays vacant, the smaller f holds from the enactment on, and a leaver tells the others before it stops. | Holds |
 | [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |

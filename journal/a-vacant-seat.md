@@ -92,4 +92,9 @@ The promise check's `resizes` grows four members to ten and lets six leave, with
 | `seed=74616` | It reached ten members and went back to eight, through a recovery, and then **failed**. Two liars were flooding and had fallen behind, so the quorum took all six others, and one of those missed one round of questions of 2 s. `tally propose leave` then said that the last change was not complete, which was false. A refusal now stands only after four rounds, and names those that were silent. The run was stopped there, so the checker never judged it. |
 | `seed=76379 groups=2 rate=100`, with all twelve resizes and none of the common steps | **It passed**, with seven power cuts of all members, a founder among the leavers, and one leaver that was gone. 214,355 publishes were acknowledged, and 501,546 messages read back. No publish of the library failed. Kafka's impatient producer gave up on 1,709 records. The longest wait was 33 s, after a power cut. |
 
+`admits_cold` had failed at its last step, because newcomers' apps may not read its encrypted topics. A founder's app now reads each newcomer's node alone. With `seed=70804 steps=nowhere+restarting`, from four members to six, **it passed**:
+238,118 publishes were acknowledged and 582,636 messages read back. The load average reached 260, the longest wait was 48 s, and impatient publishers gave up on 15,767 sends.
+
+Still to be run are `admits_cold seed=70804` and `resizes seed=74616` in full, and a leave with mirrors, guests or an offline vote on real processes. No run that passed had both a recovery and a leave.
+
 The demo got a step, since it has five members running and one proven liar at just the right moment. The whole tour took 31 s on the crowded machine.
