@@ -84,3 +84,4 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [testing-groups-in-a-node](testing-groups-in-a-node.md) | Several groups in one process at bdbfdbb20: restarts, a recovery, a move and an upgrade, with six finds. |
 | [reading-the-mirrors](reading-the-mirrors.md) | Mirrors and slim frames at 8dc39d5b4, read and run, with two finds. |
 | [sweeps-with-seats-and-mirrors](sweeps-with-seats-and-mirrors.md) | 700 mixed seeds on the merged code, of which one failed. |
+| [an-outsiders-trial](an-outsiders-trial.md) | Guests and disputes from the guides and the release of 0433b73d7, with eight finds, and a stricter audit of guests. |
