@@ -72,14 +72,16 @@ Pongs then took 0.1 to 2 s, so clients took their members for silent. Silence is
 |---|---|---|---|
 | As it was | 8,620; 8,620; 8,590 | 500 | 23.4 s |
 | A standby stops acknowledging when its hedge is settled, and not 10 s later | 8,820; 8,820; 9,365 | 480 | 22.1 s |
-| A late pong gives the next four times as long | 10,175; 10,575; 12,130 | 10 | 21.1 s |
-| **Both** | **10,735; 13,840; 15,540** | 26 | 18.3 s |
+| **A late pong gives the next four times as long** | 10,175; 10,575; 12,130 | 10 | 21.1 s |
+| Both | 10,735; 13,840; 15,540 | 26 | 18.3 s |
 | No hedge at all, as a bound | 13,960; 16,700; 19,590 | 14 | 15.7 s |
 
 So this is where a budget belongs, though the first design had left silence free. The grace is kept apart from the patience, or a liar could lengthen that by answering pings late. A real freeze is still left on a standby's notice, which the grace does not delay.
 
+**The release of a standby was taken out again** ([the patch](releasing-a-standby.patch)). With it, `OverloadTest` left a backlog of 33.2% where 33% is allowed, with or without the grace. Why was not found. The results above were measured with it.
+
 In an earlier form of the story, three variants did no better: to keep the patience across a move, to count only the late pongs of the member in use, and to go to 4 s at once.
-**The rest is missed:** the first seconds carry three quarters of the bound, since each client must be wrong once. The thread that serves clients is the limit there, and it gets only a third of the core.
+**The rest is missed:** the first seconds carry under three quarters of the bound, since each client must be wrong once. The thread that serves clients is the limit there, and it gets only a third of the core.
 
 ## The freeze
 
@@ -122,7 +124,7 @@ In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and
 - **The story `spam`** misses its p99 on seed 3: 105 ms against 103, and 114 before the grace. With two members ignored its median is 50 ms in place of 39, and single seconds range from 66 to 125. What makes those seconds was not found.
 - **`flood`**, on the lane: the p99 of all traffic rose from 16 ms to 440 and 315 in the flood's first two seconds, and was then 30 to 60. No leader changed. That is much as before.
 - **`slander`** is no miss. In 120 s of it on the lane no leader changed, and the slowest message took 164 ms. Its full ten minutes were not run.
-- **Fewer controls.** There are five more: the guests' wait, the grace for a pong, the release of a standby, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
+- **Fewer controls.** There are four more: the guests' wait, the grace for a pong, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
   Each kind of win in the client, and each rule of admission, has a test that fails without it, so none was deleted.
 - **KB-20** stays. Its test allows 257 slices under way from the first round on, and a leader learns nothing before that round ends.
 

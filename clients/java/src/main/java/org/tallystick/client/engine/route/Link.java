@@ -262,7 +262,7 @@ public final class Link implements Network.Receiver {
     }
 
     /** After a move, any hedge here is over, and a notice about the new member in use matters more. */
-    public void standByAfresh() {
+    void standByAfresh() {
         warnedAtMicros = Long.MIN_VALUE / 2;
         if (publishedAtMicros != Scheduler.NEVER) {
             forgetSlices();

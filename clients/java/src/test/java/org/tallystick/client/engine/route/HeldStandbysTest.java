@@ -295,14 +295,13 @@ class HeldStandbysTest {
         assertThat(publish()).isLessThan(300);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {10, 12_000})
-    void aStandbyStopsAcknowledgingSoonAfterAHedge(int millis) {
+    @Test
+    void aStandbyStopsAcknowledgingSoonAfterAHedge() {
         exchange.orderingMillis = partition -> 900;
         publish();
         assertThat(standbys()).anyMatch(node -> !node.received.isEmpty());
         exchange.orderingMillis = partition -> 0;
-        exchange.runFor(millis);
+        exchange.runFor(12_000);
         var said = new ArrayList<ToClient>();
         standbys().forEach(node -> node.says = message -> said.add(message) ? message : null);
         publish();
