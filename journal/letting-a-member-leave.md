@@ -96,8 +96,18 @@ None of those failures was a fault of leaving.
 | An ATTEST without a quorum of COMMITs, in a run that only grew | There were five. The last two came from liars, one of which had just turned, and the audit had judged only at honest COMMITs. |
 | A fenced publisher, before any resize | It has the symptom of the open CLIENT-611, with the clocks apart. |
 
+## What a second reading found
+
+**A fork.** A model that had not written the code saw that `Inspector.verifyNewView` took a `ViewChange` under any key that a seat had ever had, as it must for a retired key. From 7 to 6 the leaver and one liar are the f + 1 that name a base without its proof, so they could pass over an acknowledged batch.
+The model had that very bug as `BUG_LEAVER_COUNTS`, and I had taken the code to be free of it because nobody hears a leaver. But a `NewView` passes words on. No simulated liar did that with a leaver's key. The inspector now requires a seat. The test of that was not seen to fail without it.
+
+My own reading found that a recovery which is enacted after a signer has left dropped that signer's approval, so that nobody could have been shown it afterwards. The approval now goes with the others.
+
 ## What is left
 
+- **Three seeds fail `PROGRESS` with `--resizes --mixed`, and their causes are not known:** 700546, 700555 and 700566, at the commit "Judge the simulator's words on a topic's end by the quorum of their own time". 700555 only grows, and the others have leaves. Trace them first.
+- The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
+- A simulated liar should put a leaver's `ViewChange` into its `NewView`s.
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
 - `tally recover` has not been run across a leave on real folders. The simulator runs the same planner, but not the files.
 - A vacant seat has no limit in `DiskShares`, so that what its apps had under way can be inherited. No test reaches that.

@@ -1,24 +1,30 @@
 package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RetiredKeyLies;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
@@ -178,6 +184,38 @@ class VacatedSeatTest {
         exchange.runFor(10 * SECOND);
 
         assertThat(objections).containsOnly(0L);
+    }
+
+    /** With one liar it would be the f + 1 that name a base without its proof. */
+    @Test
+    void aNewViewThatHoldsTheLeaversWordIsRefused() {
+        found(5, 1);
+        letLeaveInTurn(0);
+        var keyring = exchange.context().keyring();
+        var roster = keyring.latest();
+        long view = roster.generation().firstView(0) + 1;
+        var base = new Leaf(RELEASES, view - 1, 1, roster.exchange());
+        var change = new Statement.ViewChange(view, base, List.of());
+        var words = IntStream.range(0, 3)
+                .mapToObj(member -> {
+                    var own = keyring.lastWith(member);
+                    var key = keyring.nodeKeys(own, 0, member).signing();
+                    return new Signed<>(
+                            change,
+                            Envelope.sign(own, 0, member, key, List.of(change)).proofOf(0));
+                })
+                .toList();
+        var inspector = new Inspector(
+                new Seat(roster, 0, 4),
+                () -> roster,
+                keyring.nodeKeys(roster, 0, 4).agreement(),
+                exchange.context().signatures(),
+                () -> 0);
+
+        assertThatThrownBy(() -> inspector.inspect(
+                        roster.generation().leader(RELEASES, view),
+                        new NewViews(List.of(new NewView(view, base, null, words)))))
+                .hasMessageContaining("of no member");
     }
 
     /** A liar shows its attestation to the leaver alone, and the three others are no quorum of five. */
