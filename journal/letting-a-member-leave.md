@@ -106,6 +106,7 @@ My own reading found that a recovery which is enacted after a signer has left dr
 ## What is left
 
 - **Three seeds fail `PROGRESS` with `--resizes --mixed`, and their causes are not known:** 700546, 700555 and 700566, at the commit "Judge the simulator's words on a topic's end by the quorum of their own time". 700555 only grows, and the others have leaves. Trace them first.
+  In each, one honest node has amnesia and the quorum needs it or a liar. In the first two it is left abstaining in one place while the liars pause. In the third a leave was enacted just after the storm, when the simulator had already decided that progress was owed.
 - The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
 - A simulated liar should put a leaver's `ViewChange` into its `NewView`s.
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
