@@ -3,7 +3,7 @@
 **Problem.** A node's threads waited for cores while a third of its machine was idle. A wave is a chain of short steps on six threads, and it wakes them just when the store, the clients' threads and the next wave are at work.
 Linux lets a running thread finish a turn of 2.8 ms, so each of a round's three hand-overs could wait that long. The p99 of a sync in memory was 3.6 ms, at a median of 0.2.
 
-**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On busy cores the three rounds of votes take about two thirds of the time, and the median delay falls by a seventh. The p99 fell by up to a quarter in some series, and not at all in others. It saves no CPU, and **has not been shown to help a node that is nearly full.**
+**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On busy cores the three rounds of votes then take 0.7 to 0.8 of the time. **As it ships, it has shown no gain in the p99,** and it saves no CPU. With long turns for the store as well, the p99 fell by up to a quarter in some series, and not at all in others.
 
 ## The options
 
@@ -39,6 +39,16 @@ A later run repeated the last row, on a host that was busier still. Cells have e
 Both collapses at 72,000 began in a step with the second relay, and the steps of the middle row followed those. So the run does not show which change did harm, or whether the host did. The second relay was not shipped.
 But the outliers of the earlier series also fell mostly on steps with the store's long turn. It is the one setting that lets a thread keep a core for longer than before, and a kernel may protect all of it from a thread that has had its share.
 So the store keeps the kernel's usual turns, as a precaution.
+
+*That guess was probably wrong.* A last run, without the second relay, had no collapse. Cells are the medians of five steps: the p50, the p99 and the rounds, in ms. Steps of one setting differed by up to a factor of two in the p99.
+
+| | 68,000 a second | 80,000 |
+|---|---|---|
+| Turns of the usual length | 27, 49, 9.5 | 26, 66, 9.1 |
+| **Short turns, and the usual ones for the store, as shipped** | 25, 63, 6.7 | 26, 70, 7.7 |
+| Short turns, and 20 ms for the store | 24, 46, 6.3 | 25, 54, 6.9 |
+
+The next step is these three on a calm machine. Then either give `Urgency.BULK` its 20 ms back, or take the short turns out.
 
 ## What the JVM's options cost
 
