@@ -3,7 +3,7 @@
 **Problem.** A node's threads waited for cores while a third of its machine was idle. A wave is a chain of short steps on six threads, and it wakes them just when the store, the clients' threads and the next wave are at work.
 Linux lets a running thread finish a turn of 2.8 ms, so each of a round's three hand-overs could wait that long. The p99 of a sync in memory was 3.6 ms, at a median of 0.2.
 
-**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On busy cores the three rounds of votes then take 0.7 to 0.8 of the time. **As it ships, it has shown no gain in the p99,** and it saves no CPU. With long turns for the store as well, the p99 fell by up to a quarter in some series, and not at all in others.
+**Outcome.** Each kind of thread asks the kernel for turns of its own length (`Urgency`). On busy cores the three rounds of votes then take 0.7 to 0.85 of the time. **As it ships, it has shown no gain in the p99,** and it saves no CPU. With long turns for the store as well, the p99 fell by up to a quarter in some series, and not at all in others.
 
 ## The options
 
