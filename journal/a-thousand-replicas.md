@@ -13,12 +13,34 @@ Fourteen publishers and fourteen subscribers use a fourteenth of the groups each
 | Open files. A group reserves 2,680, and a process here may have 20,000. | Seven groups in a process, so each member has 21 processes. | Smaller reserves would allow 14 to 20 groups. They would weaken a bound for one machine's sake, where a real one raises its limit. **So "a few processes" was missed.** |
 | The heap's floor of 6.4 GB a group | The founding states the least disk, 8 GiB a group, which gives small limits. The floor does not apply, since all nodes of each group have one host. `"heap": "any"` is not set. | No limits would do: the liars' batches and slices alone take 1.1 GB a group. **The run says nothing about P9.** |
 | 147 JVMs, each of which would compile for about a minute | Only the first compiler, and the serial collector | |
-| An idle replica takes 20 ms of CPU a second, so 1,001 take 20 of 32 cores | A heartbeat of 300 ms in place of 100, which is a documented setting | Its profile is flat, with about 200 wake-ups a second. It is the same with a roster of 7 groups and of 143. |
+| An idle replica takes 20 ms of CPU a second, so 1,001 take 20 of 32 cores | A heartbeat of 300 or 400 ms in place of 100, which is a documented setting | Its profile is flat, with about 200 wake-ups a second. It is the same with a roster of 7 groups and of 143. |
 
 *Wrong guess:* that 20 idle cores would leave enough of 32. With the usual heartbeat all 1,001 were ready after 108 s, with every core busy. A load of 143 messages a second then never got through: most were undelivered after 90 s, and
 `tally status` heard from no node. Nothing was judged. An exchange does not get over having less CPU than its heartbeats need.
 
 ## The runs
+
+### 1,001 replicas
+
+This is `tally bench groups --groups 143 --heartbeat-ms 400 --rate 0.35 --seconds 8`, run once. It had 147 processes on **one machine** of 32 cores, 50 messages a second, and the data in memory. It had all the changes below.
+
+| Step | Seconds | Cores | p50 in ms | The slowest message | Note |
+|---|---|---|---|---|---|
+| Start all | 49 | 28.7 | | | Topics and apps took 14 s more |
+| Calm | 8 | 19.1 | 14 | 47 ms | |
+| `tally status` | 6 | 21.1 | 14 | 87 ms | **It exited 1** |
+| A member is frozen | 8 | 17.5 | 14 | **1.03 s** | The target is 2 s |
+| It wakes | 16 | 24.8 | 16 | 5.8 s | |
+| The vote on its new keys | 41 | 24.8 | 16 | 4.2 s | The slowest command took 11 s |
+| The change of its keys | 33 | 27.0 | 4,014 | **20.7 s** | The library's receipts grew from 3.4 to 18.3 KB |
+| Groups 1 to 20 stop | 8 | 22.4 | 28 | 0.9 s elsewhere | |
+| An app is revoked | 20 | 21.5 | 17 | 1.3 s elsewhere | It exited 1, and named 20 groups |
+| Those groups start | 11 | 28.9 | 1,024 | 6.3 s elsewhere | |
+| All are killed and started, under load | Over 168 | 29.2 | 69,730 | **Not delivered** | The run's time ended |
+
+Until the kill, every message to a running group reached both of its subscribers, the revoked app's aside. **The checker did not judge the run**, since that comes last, and so the revocation was not judged either.
+**The last step did not end within 168 s.** Some messages were still undelivered then, and the logs have some 50,000 warnings of handshakes that took too long.
+`tally status` had no answer from six nodes of group 0, while messages flowed in under 90 ms. That was not traced. The 1,001 handshakes may outlast its round, or its member may have used up its 44 connections at those nodes.
 
 ### Rehearsals with 490 replicas
 
@@ -51,7 +73,7 @@ Each failed handshake has been paid for, and a node makes its 30 again at once. 
 | A proposal of new keys costs 1 KB of the authority's share for each group. Seven used up a year's share, and from 250 groups on none fitted. | From level 4 the share has 8 KiB more for each further group. That is about fifteen such proposals a year at 143 groups, and six or more at any size. | A lower weight would have been false, since a replayer does keep that much. |
 | Each such change adds about 17 KB to every receipt, of 3.4. | The commands leave the changes out once one is over 8 KiB, and say so. `--no-small` keeps them. The library is as it was. | A tree over a change's nodes would let a receipt carry only its own group's. That is the right cure, and takes new formats in three verifiers. |
 
-Each change's own gain was not measured in a run, but for the first.
+No change's own gain was measured in a run. The first was seen in a profile.
 
 ## What was left as it is
 
@@ -61,6 +83,6 @@ Each change's own gain was not measured in a run, but for the first.
 
 ## The question for separate machines
 
-On one machine every step that all replicas take at once is bound by its cores: a start costs about 1.3 CPU seconds a replica, and a change of keys about 0.2. So the long waits below say little.
+On one machine every step that all replicas take at once is bound by its cores: a start costs about 1.3 CPU seconds a replica, and a change of keys about 0.2. So the long waits above say little.
 **Is the slowest message in a change of keys, and in a start of all at once, within 2 s when each replica has a core?** And do the groups below twenty stopped ones still trim? They need the stamps of five nodes of group 0 within 3 s, and take turns there.
 The first does not need a thousand machines: 21 groups on 147 cores, with a roster of 143, would answer it. The second needs 85 groups and a short retention, and fits one machine.

@@ -13,7 +13,7 @@ Each target that was set for backlogs and for a thousand replicas, with what was
 | One subscriber at 200 ms | 100 MB/s | 161 MB/s | Met. A rebuild has a [fixed share](fixed-shares-for-recovery.md), and was not measured here. |
 | 20,000 topics in one subscriber | 1 s | 0.5 to 0.7 s, and 1.7 s in a new JVM | Met [once the code is compiled](#twenty-thousand-topics) |
 | A lost store's refill | 100 MB/s | 87 MB/s, and 180 at its end | **Missed** narrowly, after [two rounds](refilling-a-store.md) |
-| At about 1,000 replicas: publishes that fail; the slowest message in a freeze | None; 2 s | See [the runs](a-thousand-replicas.md#the-runs) | |
+| At about 1,000 replicas: publishes that fail; the slowest message in a freeze | None; 2 s | None before the last step; 1.03 s | The freeze is met. [The run](a-thousand-replicas.md#the-runs) **did not end**, and the checker has not judged it. |
 
 ## The return
 
