@@ -99,6 +99,23 @@ class LateMemberTest {
                 .isEqualTo(Standing.CATCHING_UP);
     }
 
+    @Test
+    void itStaysAwayWhileItsHostIsBusyUnlessTheQuorumNeedsIt() {
+        hostTakesMicros = 35 * MILLISECOND;
+        unread = List.of(1, 2, 3);
+        waitMicros = SECOND;
+        trade(SECOND);
+        unread = List.of();
+        sent.clear();
+
+        trade(8 * SECOND);
+        assertThat(sent).noneMatch(message -> message instanceof Heartbeat beat && beat.fitToLead());
+
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+        trade(3 * SECOND);
+        assertThat(late.replica.standing()).isEqualTo(Standing.CURRENT);
+    }
+
     /** KB-14: five nodes that step down in turn would pass all partitions round, and each change needs all five. */
     @Test
     void aMemberThatTheQuorumNeedsDoesNotStepDown() {

@@ -51,7 +51,9 @@ public final class Shortage {
         long toleratedMicros = disk.isBehind()
                 ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
                 : Timings.SHORTAGE_MICROS - BACKLOGS_PER_SLICE * excessMicros;
-        if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0)) {
+        // Without clients and partitions it keeps up on a host that is still busy, and would only fall behind again.
+        boolean isStillBusy = isShort() && isSpare && strain.cpuMicros() > sharedMicros + Timings.LEADER_STALL_MICROS;
+        if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0 || isStillBusy)) {
             copedAt = env.now();
         } else if (isShort() || (isWorthIt && env.since(copedAt) > toleratedMicros)) {
             if (!isShort()) {
