@@ -77,7 +77,7 @@ At the return its budget of about 950 ms a second went to the replica (155), the
 So charging wall time for history, which the page before proposed, could gain only 2%. The handshakes are the larger part. They seem to come from clients that replace a standby which says that it is catching up.
 
 **`many` takes 13 s at the return of two.** On 32 cores some traffic stood still from 2.5 s after the return until 14 s after it, well beyond the time at which both were level. **That stall was not traced.**
-On 16 cores the case is a plain overload, with a third of a node in the collector, so its timeline proves little. There, about half of all batches were checkpoints, which took no notice of the backlog. The slices took 1 s in consensus, and up to 5 s at admission.
+On 16 cores the case is a plain overload, with a third of a node in the collector, so its timeline proves little. There, probably about half of all batches were checkpoints, which took no notice of the backlog. The slices took 1 s in consensus, and up to 5 s at admission.
 Each returning node lacked something in 23,600 partitions after 4 s, and its ranges held about three batches each. `Lag.step` took an eighth of its replica's time. The next step is `tools/fault-course` on a run of 32 cores. The idea to try is that routine checkpoints wait while slices wait at admission.
 
 **A power cut is not cured.** This is one node on 16 shared cores, without the start cache, at 12,500 messages a second. On 32 cores each part takes about half as long.
@@ -94,6 +94,9 @@ But that matters only where a peer holds that proposal, and the surveys could li
 
 **A busy host can still change leaders.** The first long pause is missed, since nothing tells it from a freeze. A member that really has too little steps down once, which is 857 changes and as many back.
 
+**Jitter on every link still changes leaders.** A run on 21 machines had these changes, two groups in a node, and round trips of 30 to 200 ms. At half the peak it changed 4,401 leaders, and with one group 1,888, where 073fec630 changed 1,761.
+In the first of those, only 20 of the logs' 340 lines that give a leader up name a silence, and 85 a step down. The other 235 name accusations, of nearly every member in turn, with allowances of 0.35 to 1.45 s. So the next thing to mend is `Lateness`, whose 150 ms of standstill do not grow with the scatter.
+
 **Two liars can still hide a lack of a quorum** by sending some useless vote each second. The halt then lasts until the third member is level, within the usual share.
 
 **There are more controls than before, and not fewer.** [The page of controls](../docs/reference/controls.md) had 9 loops for leaders and links at 073fec630, and `CatchUpThrottle` beside them. It has 10 now, and three fixed shares.
@@ -107,3 +110,4 @@ This work adds no loop, but it adds one veto and four conditions, and removes tw
 | Allowing a member as long a pause as the strain that it reports | The pause at the start of a burst comes before any strain. The member was still missed twice in `busier`. Its own pauses are the fact that matters. |
 | Cheaper partial votes alone | See the second row of steps. The busiest partitions then went on without the starved member, which fell 1.8 s behind, and the others waited for it. |
 | Taking each peer's proposals and votes in the order of their arrival | Not built. Once nothing was fetched, the votes no longer fell far behind. |
+| [A standstill as long as the allowance](a-standstill-that-grows-with-the-allowance.patch) | With all proposals 0.2 s late, and stalls of 0.6 to 0.8 s, the simulated group still changed two or three of its seven leaders. Why was not traced, and the old rule was not run on that case. |

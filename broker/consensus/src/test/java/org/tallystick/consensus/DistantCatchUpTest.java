@@ -35,10 +35,11 @@ class DistantCatchUpTest {
             group.after(roundTripMillis * MILLISECOND, () -> returning.deliver(to, message));
             return false;
         };
-        IntStream.range(0, RETURNING).forEach(peer -> group.hosts.get(peer).sends = message -> {
-            open[peer] -= message instanceof HistoryReply ? 1 : 0;
-            return true;
-        });
+        IntStream.range(0, RETURNING)
+                .forEach(peer -> group.hosts.get(peer).sends = message -> {
+                    open[peer] -= message instanceof HistoryReply ? 1 : 0;
+                    return true;
+                });
 
         returning.isUp = true;
         group.runUntil(() -> returning.height(partitions) > 0);
