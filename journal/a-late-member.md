@@ -39,13 +39,13 @@ And a node without clients keeps up on a host that is still busy, so it came bac
 | Any replica asks only for the gap before what it has kept. That was only for one that was not current. | `CatchUp` |
 | A vote advances only the leaves that it brings to a threshold, and five whole votes settle a bundle even after a partial one. | `VoteCount` |
 | A returning replica casts no vote while it is fetching and a quorum votes without it. | `HeldVotes` |
-| A node steps down for CPU only with 150 ms of backlog, and only if a quorum of the others is fit. It stays away while its turns are that late, unless it is needed. | `Shortage` |
+| A node steps down for CPU only with 150 ms of backlog, and stays away while its turns are that late. [A bare quorum](#a-slow-member-of-a-bare-quorum) has a rule of its own. | `Shortage` |
 | A member is allowed 1.5 times its own recent short pauses. | `BeatDetector` |
 | A member whose votes have not come for a second, while those of f + 1 others have, does not count towards a quorum. | `Turnout` |
 
 ## Results
 
-These are pinned on a machine of 32 cores, one run of each build in turn, with every answer checked and no log read back. None had a violation or a failed publish. The new build lacked only the staying away on a busy host.
+These are pinned on a machine of 32 cores, one run of each build in turn, with every answer checked and no log read back. None had a violation or a failed publish. The new build lacked the staying away on a busy host, and in it a node that the quorum needed never stepped down for CPU. **Neither later rule has been run on `busy`, `busier` or `bare`.**
 **That machine was not calm.** Its cores waited 120 to 290 s for the host in each run, and the first run of all was unwell before its fault. Times are the slowest delivery, in ms.
 
 | | Before | After | Target |
@@ -68,11 +68,32 @@ The changes in steps, on 16 cores, in single runs:
 | Fetching, the count of votes, and stepping down | 7,045; 5,702 | 14.8 | 289; 1,028 | 4 MB | 1; 2,535 |
 | Also no votes from the returning | 2,130; 3,523 | 12.6 | | | |
 
-@MORE@
+## A slow member of a bare quorum
+
+The first rule was that a node which the quorum needs never steps down for CPU. **That was wrong:** the story `bare-quorum`, which allows 5 s, then took 9.2 s. With all of this page's work taken out of that day's code it took 7.1 s.
+Whether the slow node stepped down had always been luck, since everybody waits for it and so it has no backlog. These are the story's slowest messages, with one seed, on code that changed between the rows.
+
+| A needed node that is slow | ms |
+|---|---|
+| Never steps down | 9,184 |
+| Steps down by luck 0.3 s into the freeze, for 2 s | 5,372 to 5,715 |
+| The same, and the joint changes go on meanwhile | 6,026 |
+| Steps down by its strain, and turns clients away for as long as that lasts | 10,851 to 11,948 |
+| Steps down by its strain, and keeps its clients | 7,889 and 8,416 |
+| Turns them away for 1 s; for 2 s | 5,285; 5,213 |
+| For 2 s, and the returning do not fetch from it; or it steps down after 0.15 s in place of 0.4 | 5,047; 5,428 |
+| **All three** | 4,414, and on the next commit 5,124, and 3,583 with seed 2 |
+
+So the kept rule was chosen on this story, and **the story still lies at its limit.** What is left is the busiest publisher, whose delay grows by half a second each second while most messages take 0.5 s.
+In the fourth row the backlog cleared, but single publishers stood still until a quorum called itself current again. They probably needed a quorum's answers, which a node that says that it is catching up does not give. [KB-14](bugs/bug-kb-14.md) may be that.
+
+The rule's price is a needless step down. One came at the end of the story `spam`, and one while real nodes were starting, so it now takes a member that has fallen silent.
+In that one run of `pause-few-clients`, at 15,000 a second on 16 cores, nobody stepped down in the freezes, and the slowest message took 204 ms.
+
 ## What is still missed
 
 **`bare` takes 3 s, and its freeze may have got worse.** The starved member gets 90% of what it used, and while two are away every message waits for it. So the case is an overload, whose depth depends on the ten seconds from which the 90% are taken.
-Its freeze has cost 0.8 to 3.3 s before, and 2.1 to 7.0 s now. The member no longer sheds its clients while it is needed, but it did not step down in the freeze in any earlier timeline either. Too few runs were made to tell.
+Its freeze has cost 0.8 to 3.3 s before, and 2.1 to 7.0 s now. The member did not step down in the freeze in any timeline, old or new. Too few runs were made to tell.
 At the return its budget of about 950 ms a second went to the replica (155), the compilers (150), clients' handshakes (70) and history (20), among others. The rate halves for the 3 to 4 s until the two are level, and that backlog is the delay.
 So charging wall time for history, which the page before proposed, could gain only 2%. The handshakes are the larger part. They seem to come from clients that replace a standby which says that it is catching up.
 
@@ -100,7 +121,7 @@ In the first of those, only 20 of the logs' 340 lines that give a leader up name
 **Two liars can still hide a lack of a quorum** by sending some useless vote each second. The halt then lasts until the third member is level, within the usual share.
 
 **There are more controls than before, and not fewer.** [The page of controls](../docs/reference/controls.md) had 9 loops for leaders and links at 073fec630, and `CatchUpThrottle` beside them. It has 10 now, and three fixed shares.
-This work adds no loop, but it adds one veto and four conditions, and removes two conditions. The rule for one leader's inbox was kept beside the new one, since `BehindTest` shows a case that only it covers.
+This work adds no loop, but it adds one veto and about eight conditions, and removes two. The rule for one leader's inbox was kept beside the new one, since `BehindTest` shows a case that only it covers.
 
 ## What lost
 

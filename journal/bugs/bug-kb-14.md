@@ -23,4 +23,7 @@ In the last run three nodes did step down, but that set off no storm, and the ra
 
 **Since then** one more way for it to feed itself has gone. When waves stopped, `JointChanges` took the group for idle, and asked for 2,048 changes in each tick. It now [keeps one pace](../fixed-shares-for-recovery.md). Nothing shows that this was the cause.
 
+**A likely cause** turned up in the story `bare-quorum`. While one of exactly five nodes [stayed stepped down](../a-late-member.md#a-slow-member-of-a-bare-quorum), single publishers waited until it was back, and idle partitions kept their dead leaders.
+Each relapse doubled that time, up to 64 s, and each step down moved a fifth of the partitions. Now only one of a bare quorum steps down for CPU, and it answers clients again after 2 s. But the nodes of the failed run were reported as current, so this is not proven.
+
 **No test shows it,** since nothing has repeated it.

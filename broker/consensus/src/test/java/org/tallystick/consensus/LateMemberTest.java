@@ -100,7 +100,7 @@ class LateMemberTest {
     }
 
     @Test
-    void itStaysAwayWhileItsHostIsBusyUnlessTheQuorumNeedsIt() {
+    void itStaysAwayWhileItsHostIsBusyButAnswersClientsOnceTheQuorumNeedsIt() {
         hostTakesMicros = 35 * MILLISECOND;
         unread = List.of(1, 2, 3);
         waitMicros = SECOND;
@@ -116,18 +116,21 @@ class LateMemberTest {
         assertThat(late.replica.standing()).isEqualTo(Standing.CURRENT);
     }
 
-    /** KB-14: five nodes that step down in turn would pass all partitions round, and each change needs all five. */
+    /** Five nodes that step down in turn would pass all partitions round, and each change needs all five. */
     @Test
-    void aMemberThatTheQuorumNeedsDoesNotStepDown() {
+    void ofABareQuorumOnlyTheFirstStepsDownForCpu() {
         group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
-        trade(2 * SECOND);
-        hostTakesMicros = 25 * MILLISECOND;
-        unread = List.of(1, 2, 3);
-        waitMicros = SECOND;
+        group.hosts.get(1).replica.setStoreFull(true);
+        group.runFor(3 * SECOND);
+        group.hosts.get(1).replica.setStoreFull(false);
+        group.runFor(200 * MILLISECOND);
+        hostTakesMicros = 35 * MILLISECOND;
 
-        trade(2 * SECOND);
-
+        trade(1_500 * MILLISECOND);
         assertThat(sent).noneMatch(message -> message instanceof Heartbeat beat && !beat.fitToLead());
+
+        trade(3 * SECOND);
+        assertThat(late.replica.status().hasSteppedDown()).isTrue();
     }
 
     @Test

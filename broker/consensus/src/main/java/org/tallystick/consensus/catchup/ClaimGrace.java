@@ -18,6 +18,9 @@ final class ClaimGrace {
     /** If a quorum has prepared the next batch, its certificate is probably on its way too. */
     private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
 
+    /** A bare quorum waits for a peer that has stepped down. So a returning node asks it only for what nobody else has supplied by then. */
+    private static final long SPARED_MICROS = 5 * Timings.SILENCE_MICROS;
+
     private final Environment env;
     private final Peers peers;
 
@@ -31,7 +34,8 @@ final class ClaimGrace {
         // An unfit peer may be frozen, starved or lying, and would keep a partition for its whole turn. So others go
         // first.
         long yieldMicros = (peers.fitness.unfit() >> peer.member & 1) != 0 ? LEFT_TO_OTHERS_MICROS : 0;
-        return yieldMicros + unreadMicros();
+        boolean isSpared = peers.isOnlyListening() && peers.hasSteppedDown(peer.member);
+        return (isSpared ? SPARED_MICROS : 0) + yieldMicros + unreadMicros();
     }
 
     /** By when it will have read what came with a claim. The fullest inbox can be twice as far behind as the measure. */

@@ -217,12 +217,15 @@ public final class Peers {
         long fitOthers = others.stream()
                 .filter(peer -> isVoting(peer.member) && !fitness.isQuiet(peer.member))
                 .count();
+        boolean isFirst = others.stream().noneMatch(peer -> hasSteppedDown(peer.member))
+                && others.stream().anyMatch(peer -> peer.saysFit && fitness.isQuiet(peer.member));
         shortage.update(
                 isCaughtUp(),
                 beats.isSelfMissedByAQuorum(),
-                fitOthers >= env.seat().quorum());
-        Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
-        isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
+                fitOthers >= env.seat().quorum(),
+                isFirst);
+        Standing next = isCaughtUp() && shortage.turnsClientsAway() ? Standing.CATCHING_UP : byHeights;
+        isSelfFit = isCaughtUp() && !shortage.isAway() && remembersItsVotes && !refusesToLead;
         hasSelfSteppedDown = isCaughtUp() && shortage.isAwayButVotes() && remembersItsVotes && !refusesToLead;
         if (next != standing) {
             standing = next;

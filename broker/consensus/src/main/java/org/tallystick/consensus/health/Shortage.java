@@ -27,7 +27,9 @@ public final class Shortage {
     private long shortAt = Clock.NEVER;
     private long awayUntil = Clock.NEVER;
     private long unheardSince = Long.MAX_VALUE;
+    private long steppedDownAt = Clock.NEVER;
     private boolean isUnheard;
+    private boolean isSpare;
 
     public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
         this.env = env;
@@ -40,23 +42,28 @@ public final class Shortage {
      * What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. A change of
      * leader holds messages up too, so it takes a backlog that outweighs that to step down, and far less to stay away.
      *
-     * @param isSpare whether a quorum of the others is fit. Otherwise every message waits for this node whoever leads, and so would the changes
+     * @param isSpare whether a quorum of the others is fit. Otherwise all wait for this node, so it has no backlog and goes by its strain
+     * @param isFirst whether a member has fallen silent, and no other has stepped down. Nodes that are starting, or all short, would
+     *     only pass their partitions round
      */
-    void update(boolean isCaughtUp, boolean isMissedByAQuorum, boolean isSpare) {
+    void update(boolean isCaughtUp, boolean isMissedByAQuorum, boolean isSpare, boolean isFirst) {
+        this.isSpare = isSpare;
         long sharedMicros = 2 * usual.sharedStrainMicros();
         // A long round trip alone may be distance, and late turns alone do no harm while the node keeps up.
         long excessMicros = Math.min(strain.cpuMicros(), backlogMicros()) - sharedMicros - Timings.TICK_MICROS;
-        boolean isWorthIt =
-                disk.isBehind() || (isSpare && backlogMicros() > sharedMicros + Timings.LEADER_STALL_MICROS);
+        // Without clients and partitions it keeps up on a host that is still busy, and would only fall behind again.
+        long marginMicros = isSpare ? Timings.LEADER_STALL_MICROS : Timings.TICK_MICROS;
+        boolean isBusy = strain.cpuMicros() > sharedMicros + marginMicros && (isShort() || (!isSpare && isFirst));
+        boolean isWorthIt = disk.isBehind() || (isSpare ? backlogMicros() > sharedMicros + marginMicros : isBusy);
+        long patienceMicros = isSpare ? Timings.SHORTAGE_MICROS : Timings.LEADER_STALL_MICROS;
         long toleratedMicros = disk.isBehind()
                 ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
-                : Timings.SHORTAGE_MICROS - BACKLOGS_PER_SLICE * excessMicros;
-        // Without clients and partitions it keeps up on a host that is still busy, and would only fall behind again.
-        boolean isStillBusy = isShort() && isSpare && strain.cpuMicros() > sharedMicros + Timings.LEADER_STALL_MICROS;
-        if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0 || isStillBusy)) {
+                : patienceMicros - BACKLOGS_PER_SLICE * Math.max(0, excessMicros);
+        if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0 || isBusy)) {
             copedAt = env.now();
         } else if (isShort() || (isWorthIt && env.since(copedAt) > toleratedMicros)) {
             if (!isShort()) {
+                steppedDownAt = env.now();
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
                         .note("This node steps down until it keeps up again: it is short of "
@@ -96,6 +103,11 @@ public final class Shortage {
 
     public boolean isAway() {
         return isShort() || isUnheard;
+    }
+
+    /** A client that starts needs the word of a quorum. So a node that is needed answers again once its own clients have left. */
+    boolean turnsClientsAway() {
+        return isAway() && (isSpare || !isAwayButVotes() || env.since(steppedDownAt) < 2 * Timings.RETURN_STEP_MICROS);
     }
 
     /** A node casts no vote while its disk takes no batches, and none that counts while a quorum misses it. */
