@@ -63,6 +63,11 @@ final class StartFinder {
             unbegun.addAll(unfounded);
             // That a topic is a copy holds for all of its partitions.
             return locate(unbegun, those(Cause.COPIED, partitions, verdicts).isEmpty() ? otherwise : Start.earliest())
+                    // A message that has arrived since lies before the start that was just found.
+                    .thenCompose(located -> causes.foundEmpty.isEmpty()
+                            ? CompletableFuture.completedFuture(located)
+                            : judge(positions, List.copyOf(causes.foundEmpty), otherwise, causes::holds)
+                                    .thenApply(judged -> located))
                     .thenApply(located -> new Starts(
                             located,
                             unfounded.stream()
@@ -156,6 +161,7 @@ final class StartFinder {
         private final GroupPositions positions;
         private final TopicLayout topic;
         private final Map<Cause, CompletableFuture<Boolean>> ofTheTopic = new ConcurrentHashMap<>();
+        private final Set<TopicPartition> foundEmpty = ConcurrentHashMap.newKeySet();
 
         Causes(GroupPositions positions, TopicLayout topic) {
             this.positions = positions;
@@ -196,9 +202,13 @@ final class StartFinder {
 
         /** Every new reader looks like one whose positions a recovery has lost, so only those are held up that would pass messages. */
         private CompletableFuture<Boolean> hasMessages(TopicPartition partition) {
-            return client.spanOfOffsets(partition)
-                    .thenApply(span ->
-                            span.possiblyStale() || span.holds(span.start().nextOffset()));
+            return client.spanOfOffsets(partition).thenApply(span -> {
+                boolean hasAny = span.possiblyStale() || span.holds(span.start().nextOffset());
+                if (!hasAny) {
+                    foundEmpty.add(partition);
+                }
+                return hasAny;
+            });
         }
 
         /** Anything can be committed through the gateway. A reader that waited for such an offset would pass all messages below it. */

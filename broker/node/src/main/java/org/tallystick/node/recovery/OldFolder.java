@@ -91,6 +91,11 @@ public record OldFolder(Path path, int number) {
         return number <= lastEnacted;
     }
 
+    String whyItIsLeftOut() {
+        return path
+                + " is not read, because its number is that of a finished recovery. If it is needed, name it with --from.";
+    }
+
     private static Path dataFolderOf(NodeConfig config) {
         return config.dataFolder().toAbsolutePath().normalize();
     }

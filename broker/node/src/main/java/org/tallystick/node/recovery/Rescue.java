@@ -106,7 +106,14 @@ public final class Rescue {
                         .map(RecoveryBases::number)
                         .noneMatch(enacted -> enacted < bases.number() && old.isDoneWith(enacted))) {
                     opened.add(new ReadOnlyStore(old.path(), roster, Files.createTempDirectory(scratch, ""), notes));
+                    if (opened.getLast().seat().groupId() != config.seat().groupId()) {
+                        // The plan keeps nothing of another group's partitions, so all of them would pass for lost.
+                        throw new ConfigException(
+                                "Nothing was done, because " + old.path() + " is of another group than this node.");
+                    }
                     disks.add(new Disk(opened.getLast().history()));
+                } else {
+                    notes.accept(old.whyItIsLeftOut());
                 }
             }
             write(disks, cold == null ? null : cold.givenUpBy(config.seat()), sink);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,9 @@ import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
@@ -45,6 +48,9 @@ final class Supply {
     /** @param copy null for the node's own folder */
     private record Source(Path path, @Nullable FolderCopy copy, JournalRecord.RecoveryStatus status, boolean isEmpty) {}
 
+    /** Logs from before and after a recovery may hold different batches at one height. */
+    private record Branch(int partition, int recovery) {}
+
     private final NodeConfig config;
     private final Seat seat;
     private final RecoveryFolder folder;
@@ -54,10 +60,10 @@ final class Supply {
     private final List<FolderCopy> copies = new ArrayList<>();
     private final List<Path> scratches = new ArrayList<>();
 
-    /** By partition, the height that some source has given without damage. */
-    private final Map<Integer, Long> wholeUpTo = new TreeMap<>();
+    /** The height that some source has given without damage. */
+    private final Map<Branch, Long> wholeUpTo = new HashMap<>();
 
-    private final Map<Integer, Long> damagedUpTo = new TreeMap<>();
+    private final Map<Branch, Long> damagedUpTo = new HashMap<>();
     private final Map<Integer, DamagedHistoryException> damage = new TreeMap<>();
     private boolean isAFolderUnread;
 
@@ -200,6 +206,8 @@ final class Supply {
                 prepareACopy(old.path(), true)
                         .or(() -> prepareACopy(old.path(), false))
                         .ifPresentOrElse(sources::add, () -> isAFolderUnread = true);
+            } else {
+                notes.accept(old.whyItIsLeftOut());
             }
         }
         sources.sort(Comparator.comparingInt(Supply::enactedIn).reversed());
@@ -284,8 +292,9 @@ final class Supply {
         boolean add(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
+            RecoveryBases enacted = replica.status().enacted();
             StoppedReplica.Spares others = (partition, height) -> setAside.after(partition, height)
-                    .or(() -> suppliedAfter(partition, height))
+                    .or(() -> suppliedAfter(partition, height, enacted))
                     .or(() -> replica.upToDamage(partition, height, anew));
             store.numberedApps().forEach(parts::addApp);
             if (inCold == null) {
@@ -302,25 +311,33 @@ final class Supply {
                     .forEach(parts::addHeader);
             List<QuorumProof> ends = replica.unreportedEnds(planner);
             ends.forEach(parts::addEnd);
-            count(replica.damage(), store, ends);
+            count(replica.damage(), store, ends, enacted.number());
             return replica.damage().isEmpty();
         }
     }
 
     /** A partition is damaged unless some source has given all of it that any other shows. */
-    private void count(Map<Integer, DamagedHistoryException> found, Store store, List<QuorumProof> ends) {
+    private void count(Map<Integer, DamagedHistoryException> found, Store store, List<QuorumProof> ends, int recovery) {
         for (int partition : store.localLog().partitions()) {
             (found.containsKey(partition) ? damagedUpTo : wholeUpTo)
-                    .merge(partition, store.height(partition), Math::max);
+                    .merge(new Branch(partition, recovery), store.height(partition), Math::max);
         }
         ends.stream()
                 .map(QuorumProof::leaf)
                 .filter(end -> found.containsKey(end.partition()))
-                .forEach(end -> damagedUpTo.merge(end.partition(), end.height(), Math::max));
+                .forEach(end -> damagedUpTo.merge(new Branch(end.partition(), recovery), end.height(), Math::max));
         found.forEach(damage::putIfAbsent);
-        damage.keySet()
-                .removeIf(partition ->
-                        wholeUpTo.getOrDefault(partition, -1L) >= damagedUpTo.getOrDefault(partition, Long.MAX_VALUE));
+        damage.keySet().removeIf(this::isMended);
+    }
+
+    private boolean isMended(int partition) {
+        List<Branch> damaged = damagedUpTo.keySet().stream()
+                .filter(branch -> branch.partition == partition)
+                .toList();
+        return !damaged.isEmpty()
+                && damaged.stream()
+                        .allMatch(branch -> wholeUpTo.getOrDefault(branch, -1L)
+                                >= damagedUpTo.getOrDefault(branch, Long.MAX_VALUE));
     }
 
     private interface Contents {
@@ -359,12 +376,20 @@ final class Supply {
 
     /** Batches from the folder's files that can stand in for damaged ones. */
     private Optional<CertifiedRange> suppliedAfter(int partition, long height) {
+        return suppliedAfter(partition, height, RecoveryBases.NONE);
+    }
+
+    /** The same, but none of a branch which that recovery gave up. */
+    private Optional<CertifiedRange> suppliedAfter(int partition, long height, RecoveryBases enacted) {
+        KeptHead kept = enacted.keptOf(partition);
         // What proves a range does not depend on the recovery's number.
         var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), 1);
         var found = new ArrayList<CertifiedRange>();
         RecoveryFolder.PartReader<SuppliedRange> search = next -> {
             if (found.isEmpty()) {
-                planner.provenAfter(partition, height, next).ifPresent(found::add);
+                planner.provenAfter(partition, height, next)
+                        .filter(range -> kept == null || !kept.surelyGivesUp(range.certificate()))
+                        .ifPresent(found::add);
             }
         };
         try {

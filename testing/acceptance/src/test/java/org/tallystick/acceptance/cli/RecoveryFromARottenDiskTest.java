@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -338,6 +339,57 @@ class RecoveryFromARottenDiskTest {
                 .singleElement()
                 .asString()
                 .contains("last message");
+    }
+
+    /** The backup's log is the longer one, but it does not hold the rotten message. */
+    @Test
+    void aBackupOfALostBranchMendsNoDamage() throws IOException {
+        paddingBytes = 0;
+        log("rotten", ALL, "first message");
+        exchange.killAll();
+        for (int member : WIPED) {
+            TallyProcess.start(
+                            folder,
+                            Map.of(),
+                            List.of("cp", "-a", exchange.folder().dataFolder(member) + "", "backup-" + member))
+                    .finish()
+                    .succeeded();
+        }
+        exchange.startAll();
+        IntStream.range(0, 4).forEach(lost -> publish("lost message"));
+        readFromTheSurvivor(5);
+        exchange.killAll();
+        for (int member : WIPED) {
+            exchange.node(member).wipe();
+            Files.move(folder.resolve("backup-" + member), exchange.folder().dataFolder(member));
+            onNode("report --number 1", member).succeeded();
+        }
+        supplyFrom(WIPED);
+        WIPED.forEach(member -> sign(member, " --without " + exchange.roster().memberName(SURVIVOR))
+                .succeeded());
+        Files.move(exchange.folder().dataFolder(SURVIVOR), folder.resolve("old"));
+        resume(ALL);
+        publish("rotten message");
+        readFromTheSurvivor(2);
+        exchange.node(SURVIVOR).stop();
+        WIPED.forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+        Files.move(folder.resolve("recovery"), folder.resolve("recovery-1"));
+        WIPED.forEach(member -> onNode("report --number 2", member).succeeded());
+        onNode("report --number 2", SURVIVOR).failedSaying("history is damaged");
+
+        onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        onNode("supply --from old", SURVIVOR).failedSaying("is incomplete");
+    }
+
+    private void publish(String message) {
+        start("publish rotten --timeout 120").type(message + "\n").finish().succeeded();
+    }
+
+    private void readFromTheSurvivor(int count) {
+        tally("subscribe rotten --from-beginning --max " + count + " --only-member "
+                        + exchange.roster().memberName(SURVIVOR))
+                .succeeded();
     }
 
     /** Each message gets a certificate of its own, which those members then hold. */

@@ -34,6 +34,7 @@ import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Names;
@@ -746,12 +747,16 @@ public final class TopicDirectory {
         return use(isLost(grown) || hasLostItsLastPlacement(grown, catalog) ? topic : grown);
     }
 
-    /** The log shows a loss only once it has gone on after the recovery. The recovery's own bases show it at once. */
+    /** The log shows a loss only once it has gone on after the recovery. The recovery's own bases show it at once. But a growth may be kept although its proof is not, so only a log that has reached the base can tell. */
     private boolean hasLostItsLastPlacement(TopicLayout topic, Catalog catalog) {
         int partition = topic.lastPlacement().firstPartition();
         PlacementProof proof = receipts.proofOf(partition);
+        KeptHead kept = trusted.keptOf(Catalog.GOVERNANCE_PARTITION);
         return catalog.isLost(partition)
                 || (proof != null
+                        && kept != null
+                        && (kept.line().isEmpty()
+                                || catalog.head().height() >= kept.line().get(0).height())
                         && trusted.mayBeLost(proof.checkpoint().batch().certificate()));
     }
 
