@@ -272,8 +272,9 @@ public final class Link implements Network.Receiver {
 
     /** Names the member in use. That ends the acknowledgements on this link, so {@link #check} does it if a hedge may be under way. */
     void standBy() {
-        if (route.reliedOn() != member && publishedAtMicros == Scheduler.NEVER) {
-            send(new ToNode.StandBy(route.reliedOn()));
+        Link inUse = route.current();
+        if (inUse != null && publishedAtMicros == Scheduler.NEVER) {
+            send(new ToNode.StandBy(inUse.member));
         }
     }
 

@@ -207,7 +207,7 @@ public final class Standbys {
         if (redialled != null
                 && !redialled.isClosed()
                 && (redialled.standing() == null || redialled.standing() == Standing.CATCHING_UP)
-                && isTroubleEverywhere()) {
+                && fruitless > 2 * route.members.maxFaulty()) {
             // All members were down, and are now starting. Each has all its own clients to greet, and needs no others'.
             dueMicros = Math.max(dueMicros, redialled.madeAtMicros + SLOW_RETRY_MICROS);
         }
@@ -215,22 +215,19 @@ public final class Standbys {
     }
 
     private long pauseMicros() {
-        if (isFull() || (route.writer() != null && isTroubleEverywhere())) {
+        // With a member that takes publishes there is no hurry once liars alone cannot explain the failures.
+        if (isFull() || (route.writer() != null && fruitless > 2 * route.members.maxFaulty())) {
             return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
         }
         if (dialled != null && !dialled.isClosed() && dialled.standing() == null) {
-            // The member may be frozen, so a handshake gets little time to itself. But where others are as slow, the
-            // client may be one of thousands that start at once, and each further handshake slows them all.
-            return route.current() == null && (unopened().size() > 1 || isTroubleEverywhere())
-                    ? STANDBY_MICROS + route.delay.ownDelayMicros()
+            // Members may freeze together, so a handshake gets little time to itself. But a client that has no member
+            // yet
+            // may be one of thousands that start at once, and then each further handshake slows them all.
+            return route.current() == null
+                    ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
                     : route.delay.patienceMicros() / 2;
         }
         return backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
-    }
-
-    /** Liars alone cannot explain so many failures. */
-    private boolean isTroubleEverywhere() {
-        return fruitless > 2 * route.members.maxFaulty();
     }
 
     private long backOff(long firstMicros, long longestMicros) {
@@ -251,6 +248,7 @@ public final class Standbys {
         return !isTaken && (route.current() == null || !route.ranking.isLiar(member));
     }
 
+    /** Those that have not answered by the time that another has would only hold up the next hedge. */
     List<Link> unopened() {
         return links().stream().filter(link -> link.standing() == null).toList();
     }

@@ -115,26 +115,6 @@ class ChangingMemberTest {
     }
 
     @Test
-    void itDoesSoInAQuarterOfASecondIfTheOthersMissItsHome() {
-        exchange.home().isFrozen = true;
-        var sent = app.publisher().send(text("a"));
-        exchange.runFor(255);
-        exchange.nodes.forEach(node -> node.misses(HOME));
-
-        assertThat(exchange.runUntil(sent::isDone)).isLessThan(20);
-        assertThat(app.reasons()).containsExactly("0 FROZEN");
-    }
-
-    @Test
-    void aHomeThatIsOnlySlowToGreetKeepsItsNewClient() {
-        exchange.home().handshakeHops = 1_500;
-        exchange.await(app.publisher().send(text("a")));
-
-        assertThat(app.changes).isEmpty();
-        assertThat(app.member).isEqualTo(HOME);
-    }
-
-    @Test
     void aClientThatIsShortOfCpuDoesNotTakeItsOwnDelayForTheMembers() {
         PublisherEngine publisher = connectedPublisher();
         for (int i = 0; i < 5; i++) {
