@@ -115,6 +115,23 @@ On the lane, the liars were ignored 0.1 s after their first lie, and given up on
 A node now misses a peer as soon as it ignores it, and the next such run took 1,090 ms. The calm machine did not confirm that gain.
 In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and the slowest message from 916 or 985 to 835. Other changes lie between those runs.
 
+## What was taken out again
+
+Three of the client's changes above are not in the product: the [quicker second handshake](a-quicker-second-handshake.patch), and [the grace for a pong with the further samples of the round trip](a-grace-for-pongs-and-more-samples.patch). With them three checks failed, and the last run of `pause-long` was worse than before. No run on real processes has been made without them.
+
+| Taken out | `clocksThatStayFarApartBreakNothing` | `bare-quorum` within 5 s | `spam`, seeds 2 to 5 |
+|---|---|---|---|
+| Nothing | fails | fails | fails |
+| The grace | fails | fails | fails |
+| The new rules of admission, and the grace | fails | passes | passes |
+| The samples | fails | fails | not read |
+| The grace and the samples | fails | fails | fails |
+| The second handshake | passes | passes | fails |
+| **All three** | passes | passes | passes |
+| All three, the new rules of admission, and the missing of a flooder | passes | passes | passes |
+
+This is no cure. The first check meets the open bug CLIENT-611 when the timing shifts, and the two stories lie within a few percent of their limits, so any change may tip them. Their causes must be mended before the patches can come back: the fencing after clocks step back, the busiest publisher's wait for admission, and the slow seconds with two members ignored.
+
 ## The misses
 
 - **`wan`**, on the lane: 938 ms with one frozen and 979 with two, against a calm p99 of 200. The leader is doubted after 220 to 320 ms and given up after 350. The two rounds of the view change take 160 to 240, and the slice's own way 250 to 350 with a bare quorum.
@@ -124,7 +141,7 @@ In the story `spam`, the p99 of the first 5 s fell from about 620 ms to 427, and
 - **The story `spam`** misses its p99 on seed 3: 105 ms against 103, and 114 before the grace. With two members ignored its median is 50 ms in place of 39, and single seconds range from 66 to 125. What makes those seconds was not found.
 - **`flood`**, on the lane: the p99 of all traffic rose from 16 ms to 440 and 315 in the flood's first two seconds, and was then 30 to 60. No leader changed. That is much as before.
 - **`slander`** is no miss. In 120 s of it on the lane no leader changed, and the slowest message took 164 ms. Its full ten minutes were not run.
-- **Fewer controls.** There are four more: the guests' wait, the grace for a pong, the wait for a slow home, and the missing of a flooder. The sample for prepared publishers and the doubling pause of a new client went.
+- **Fewer controls.** There are two more: the guests' wait, and the missing of a flooder.
   Each kind of win in the client, and each rule of admission, has a test that fails without it, so none was deleted.
 - **KB-20** stays. Its test allows 257 slices under way from the first round on, and a leader learns nothing before that round ends.
 

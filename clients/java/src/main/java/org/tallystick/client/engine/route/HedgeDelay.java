@@ -23,8 +23,6 @@ public final class HedgeDelay {
     /** A ping and its pong take two of the client's own turns, and so do a slice and its acknowledgement. */
     private static final int TIMES_OWN_LATENESS = 4;
 
-    private static final int TIMES_A_LATE_PONG = 4;
-
     /** The time for a long message grows by this factor, and is remembered for as many times its length. */
     private static final int LONG_MESSAGE_FACTOR = 4;
 
@@ -37,8 +35,6 @@ public final class HedgeDelay {
     private long usualMicros;
     private long patienceMicros = PATIENCE_MICROS;
     private long raisedAtMicros;
-    private long graceMicros;
-    private long latePongAtMicros;
     private long longMessageMicros;
     private long lengthenedAtMicros;
     private long longestGapMicros;
@@ -61,24 +57,6 @@ public final class HedgeDelay {
         if (tookMicros < patienceMicros / 4) {
             patienceMicros = Math.max(PATIENCE_MICROS, patienceMicros / 2);
         }
-        if (tookMicros < PATIENCE_MICROS / 2) {
-            graceMicros /= 2;
-        }
-    }
-
-    /** A member that seemed silent has spoken after all. */
-    void onLatePong(long overdueMicros) {
-        long coveringMicros = Math.min(TIMES_A_LATE_PONG * (overdueMicros + QUIET_MICROS), MAX_PATIENCE_MICROS);
-        graceMicros = Math.max(graceMicros(), coveringMicros);
-        latePongAtMicros = scheduler.now();
-    }
-
-    /**
-     * How much longer a pong may take, since a silence has proved false. Silence costs a copy of every slice, which would feed what
-     * starves the members. A liar gains nothing by this, as it could answer each ping in time.
-     */
-    long graceMicros() {
-        return scheduler.now() - latePongAtMicros > MEMORY_MICROS ? 0 : graceMicros;
     }
 
     /** A slice of this size was acknowledged after so long. If it was a large one and quick, the line is not slow. */

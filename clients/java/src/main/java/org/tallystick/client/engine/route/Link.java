@@ -431,9 +431,6 @@ public final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = scheduler.now();
-        if (pongDueMicros < heardAtMicros && standing != null) {
-            route.delay.onLatePong(heardAtMicros - pongDueMicros);
-        }
         pongDueMicros = Scheduler.NEVER;
         if (standing != null) {
             unheardOf.clear();

@@ -11,9 +11,11 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * A route's links to second members, at most f of them, and the pace at which it makes new ones.
@@ -103,7 +105,21 @@ public final class Standbys {
         }
         if (!isCalm) {
             fillLater();
+            if (route.isOnlyKeptReady()) {
+                takeASample();
+            }
         }
+    }
+
+    /** A client that has sent nothing would otherwise go by its first handshake for a minute, however slow the crowd made that. */
+    private void takeASample() {
+        long askedAtMicros = scheduler.now();
+        Objects.requireNonNull(route.current()).ask(ToNode.Ping::new, pong -> {
+            if (pong != null && scheduler.now() - askedAtMicros < QUIET_MICROS) {
+                route.delay.reset();
+                fill.setIn(QUIET_MICROS);
+            }
+        });
     }
 
     /** When all are down, home is tried far more often than the rest, or most clients would have to move again afterwards. */

@@ -8,7 +8,6 @@ import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,21 +73,6 @@ class HeldStandbysTest {
         freezeHome();
 
         assertThat(exchange.runUntil(() -> app.member != HOME)).isLessThan(35);
-    }
-
-    @Test
-    void norDoesAHandshakeThatACrowdMadeSlow() {
-        exchange.home().distanceMillis = 90;
-        exchange.home().handshakeHops = 400;
-        App late = exchange.app();
-        exchange.await(late.engine.prepareToPublish(TOPIC));
-        exchange.runFor(7_000);
-        exchange.home().distanceMillis = 0;
-        exchange.runFor(30_000);
-
-        freezeHome();
-
-        assertThat(exchange.runUntil(() -> late.member != HOME)).isLessThan(35);
     }
 
     @Test
@@ -274,25 +258,6 @@ class HeldStandbysTest {
 
         exchange.runFor(3_200);
         assertThat(standbys()).hasSize(2);
-    }
-
-    /** Whichever member is in use is short of CPU, and takes 0.4 s to read anything. */
-    @Test
-    void aSilenceThatProvedFalseIsNotHedgedAgainUntilAnswersArePrompt() {
-        for (int i = 0; i < 5; i++) {
-            exchange.nodes.forEach(node -> node.distanceMillis = 0);
-            exchange.nodes.get(app.member).distanceMillis = 400;
-            publish();
-            exchange.runFor(1_000);
-        }
-
-        assertThat(app.changes).hasSize(1);
-
-        exchange.nodes.forEach(node -> node.distanceMillis = 0);
-        IntStream.range(0, 10).forEach(i -> publish());
-        exchange.nodes.get(app.member).isFrozen = true;
-
-        assertThat(publish()).isLessThan(300);
     }
 
     @Test
