@@ -134,9 +134,7 @@ final class CredentialCommand {
     static boolean refuseTheOtherKindsName(
             boolean isGuest, String app, Path authorityFile, Roster roster, String member) {
         var issued = new IssuedCredentials(authorityFile);
-        List<IssuedCredentials.Entry> namesakes = issued.of(roster.exchange(), member).stream()
-                .filter(entry -> entry.app().equals(app))
-                .toList();
+        List<IssuedCredentials.Entry> namesakes = issued.of(roster.exchange(), member, app);
         if (namesakes.stream().anyMatch(entry -> isGuest == (entry.guestUntil() == null))) {
             String name = member + "/" + app;
             throw new CommandException(

@@ -134,6 +134,19 @@ class LateMemberTest {
     }
 
     @Test
+    void aNeededMemberThatHasNoLoadToShedTurnsNoClientAway() {
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+        hostTakesMicros = 35 * MILLISECOND;
+
+        for (int step = 0; step < 40; step++) {
+            trade(100 * MILLISECOND);
+            assertThat(late.replica.status().standing()).isEqualTo(Standing.CURRENT);
+        }
+
+        assertThat(late.replica.status().hasSteppedDown()).isTrue();
+    }
+
+    @Test
     void aMemberThatKeepsPausingForAMomentIsMissedOnlyTheFirstTime() {
         long missed = 0;
         for (int pause = 0; pause < 4; pause++) {

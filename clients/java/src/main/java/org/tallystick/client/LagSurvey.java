@@ -141,7 +141,7 @@ final class LagSurvey {
         }
     }
 
-    private static ClientException unavailable() {
+    static ClientException unavailable() {
         return new ClientException(
                 Failure.UNAVAILABLE,
                 "Too few members answered to find all groups. Check their status, then try again.");

@@ -370,8 +370,11 @@ public final class TallyClient implements AutoCloseable {
         if (!mayBlock()) {
             throw new IllegalStateException("A client's own thread must not wait for it");
         }
-        long nowMillis = governance().clock(GroupTree.ROOT).join().value().millis();
-        return new LagSurvey(this).since(nowMillis - usedWithin.toMillis());
+        var clock = governance().clock(GroupTree.ROOT).join();
+        if (clock.possiblyStale()) {
+            throw LagSurvey.unavailable();
+        }
+        return new LagSurvey(this).since(clock.value().millis() - usedWithin.toMillis());
     }
 
     AppId app() {

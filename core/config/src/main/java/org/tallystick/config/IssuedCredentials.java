@@ -65,10 +65,19 @@ public final class IssuedCredentials {
 
     /** Oldest first. */
     public List<Entry> of(Digest exchange, String member) {
+        return inLinesWith("", exchange, member);
+    }
+
+    /** A damaged line holds this up only if it names the app. */
+    public List<Entry> of(Digest exchange, String member, String app) {
+        return inLinesWith(" " + member + " " + app + " ", exchange, member);
+    }
+
+    private List<Entry> inLinesWith(String text, Digest exchange, String member) {
         try {
             return (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
                     .stream()
-                            .filter(line -> !line.isBlank())
+                            .filter(line -> !line.isBlank() && line.contains(text))
                             .map(this::parse)
                             .filter(entry -> entry.exchange().equals(exchange)
                                     && entry.member().equals(member))

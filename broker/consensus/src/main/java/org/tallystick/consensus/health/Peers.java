@@ -69,6 +69,10 @@ public final class Peers {
         return standing;
     }
 
+    public void onSubmission() {
+        shortage.onSubmission();
+    }
+
     /** True if it holds what the rest of a quorum had when it got in touch with them. Liars cannot change that, nor can a shortage. */
     public boolean isCaughtUp() {
         return byHeights == Standing.CURRENT;

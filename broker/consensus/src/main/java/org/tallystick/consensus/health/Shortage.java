@@ -9,6 +9,11 @@ import org.tallystick.consensus.env.Timings;
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
+    /** Fewer slices than this in a second cost a node too little for it to gain by losing its clients. */
+    private static final int SLICES_WORTH_SHEDDING = 100;
+
+    private static final long SECOND_MICROS = 1_000_000;
+
     /** The store's background work comes in bursts, which end by themselves. They last longer where the others are strained too. */
     private static final int TIMES_SHARED_STRAIN = 25;
 
@@ -30,6 +35,10 @@ public final class Shortage {
     private long steppedDownAt = Clock.NEVER;
     private boolean isUnheard;
     private boolean isSpare;
+    private long countedSince = Clock.NEVER;
+    private int slicesCounted;
+    private long loadedAt = Clock.NEVER;
+    private boolean hadLoadToShed;
 
     public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
         this.env = env;
@@ -64,6 +73,7 @@ public final class Shortage {
         } else if (isShort() || (isWorthIt && env.since(copedAt) > toleratedMicros)) {
             if (!isShort()) {
                 steppedDownAt = env.now();
+                hadLoadToShed = env.since(loadedAt) < 2 * SECOND_MICROS;
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
                         .note("This node steps down until it keeps up again: it is short of "
@@ -105,9 +115,20 @@ public final class Shortage {
         return isShort() || isUnheard;
     }
 
-    /** A client that starts needs the word of a quorum. So a node that is needed answers again once its own clients have left. */
+    void onSubmission() {
+        if (env.since(countedSince) > SECOND_MICROS) {
+            countedSince = env.now();
+            slicesCounted = 0;
+        }
+        if (++slicesCounted >= SLICES_WORTH_SHEDDING) {
+            loadedAt = env.now();
+        }
+    }
+
+    /** A client that starts needs the word of a quorum. So a node that is needed turns clients away only to shed their load, and until they have left. */
     boolean turnsClientsAway() {
-        return isAway() && (isSpare || !isAwayButVotes() || env.since(steppedDownAt) < 2 * Timings.RETURN_STEP_MICROS);
+        boolean isShedding = hadLoadToShed && env.since(steppedDownAt) < 2 * Timings.RETURN_STEP_MICROS;
+        return isAway() && (isSpare || !isAwayButVotes() || isShedding);
     }
 
     /** A node casts no vote while its disk takes no batches, and none that counts while a quorum misses it. */
