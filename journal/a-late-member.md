@@ -132,3 +132,16 @@ This work adds no loop, but it adds one veto and about eight conditions, and rem
 | Cheaper partial votes alone | See the second row of steps. The busiest partitions then went on without the starved member, which fell 1.8 s behind, and the others waited for it. |
 | Taking each peer's proposals and votes in the order of their arrival | Not built. Once nothing was fetched, the votes no longer fell far behind. |
 | [A standstill as long as the allowance](a-standstill-that-grows-with-the-allowance.patch) | With all proposals 0.2 s late, and stalls of 0.6 to 0.8 s, the simulated group still changed two or three of its seven leaders. Why was not traced, and the old rule was not run on that case. |
+
+## A needed node with nothing to shed
+
+The last rule for a bare quorum was chosen on one story, and the full check then failed four tests of commands and of the gateway on a crowded machine. In each, nodes had stepped down for CPU just then. An idle node that the quorum needed turned clients away for 2 s, so a command that needs a quorum's word failed, and the node gained nothing.
+
+| Option | Result |
+|---|---|
+| A needed node never steps down | `bare-quorum` took 9.2 s where 5 are allowed. |
+| It steps down, and never turns clients away | Not tried. |
+| **It turns them away only if they send it 100 slices a second** | The story and the four tests pass. The figure is a guess, and the new test was not seen to fail without the change. |
+
+One of the four showed a wrong answer too: with no quorum's clock, `tally lag` went by its own wrong one, and found no group. It now fails as unavailable, which has no test of its own. `period` and a date in `--since` still fall back on the command's own clock.
+By reading, a gateway also cannot set a backlog aside if the last message before its pause was possibly stale. That is not mended.

@@ -123,8 +123,8 @@ Three of the client's changes above are not in the product: the [quicker second 
 |---|---|---|---|
 | Nothing | fails | fails | fails |
 | The grace | fails | fails | fails |
-| The new rules of admission, and the grace | fails | passes | passes |
-| The samples | fails | fails | not read |
+| The new rules of admission | fails | passes | passes |
+| The samples | fails | fails | fails |
 | The grace and the samples | fails | fails | fails |
 | The second handshake | passes | passes | fails |
 | **All three** | passes | passes | passes |
