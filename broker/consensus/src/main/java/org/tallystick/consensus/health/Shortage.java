@@ -73,7 +73,7 @@ public final class Shortage {
         } else if (isShort() || (isWorthIt && env.since(copedAt) > toleratedMicros)) {
             if (!isShort()) {
                 steppedDownAt = env.now();
-                hadLoadToShed = env.since(loadedAt) < 2 * SECOND_MICROS;
+                hadLoadToShed = disk.isBehind() || env.since(loadedAt) < 2 * SECOND_MICROS;
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
                         .note("This node steps down until it keeps up again: it is short of "
