@@ -110,7 +110,7 @@ My own reading found that a recovery which is enacted after a signer has left dr
 - The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
 - A simulated liar should put a leaver's `ViewChange` into its `NewView`s.
   The model should let f + 1 voices name a base that was never prepared.
-- **A period's proof can hide messages once a key of its epoch has leaked.** The second reading traced that, and it is not mended. Its words need a quorum, and both verifiers call them conclusive with f + 1 keys in use.
+- **A period's proof can hide messages once a key of its epoch has leaked.** The second reading traced that. It has [since been mended](bugs/a-period-that-hid-messages.md).
 - **Three checks of the simulator are weak once leavers' keys have leaked,** since `HonestMembers.isQuorumWithLiars` takes the smallest quorum of any generation: `P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM`, `LOST_RIGHTS_STAY_LOST` and `NOTHING_IS_DROPPED_EARLY`. They should go by the generations since the message was sent. The seeds above say little about those three.
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
 - `tally recover` has not been run across a leave on real folders. The simulator runs the same planner, but not the files.

@@ -627,6 +627,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [publish-kept-what-windows-adds](publish-kept-what-windows-adds.md) | `tally publish` logged byte order marks and carriage returns, and blamed the wrong line |
 | [saved-proofs-were-not-synced](saved-proofs-were-not-synced.md) | A power cut after exit 0 could take a receipt, evidence or a signed vote |
 | [what-a-revoked-key-did-to-positions](what-a-revoked-key-did-to-positions.md) | What a revoked key had done to positions went unreported, or could not be undone |
+| [a-period-that-hid-messages](a-period-that-hid-messages.md) | With one leaked key, a period's proof could hide acknowledged messages and pass as conclusive |
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 | [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
 | [bug-new-core-90](bug-new-core-90.md) | NEW-CORE-90: one made-up recovery kept a wiped node from rejoining for good |

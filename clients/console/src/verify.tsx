@@ -146,7 +146,7 @@ function Summary({ proofs, examinations }: { proofs: Proof[]; examinations: Exam
           Not conclusive: <bdi>{weak.join(", ")}</bdi>
         </p>
       )}
-      {periods.length > 0 && gaps.length === 0 && <p>The exports have every message of the period.</p>}
+      {periods.length > 0 && gaps.length + weak.length === 0 && <p>The exports have every message of the period.</p>}
       {gaps.map(({ partition, firstOffset, nextOffset }) => (
         <p>
           The period lacks offsets {firstOffset} to {String(BigInt(nextOffset) - 1n)} of partition {partition}.

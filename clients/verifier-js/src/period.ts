@@ -52,7 +52,7 @@ function readPeriod(reader: Reader) {
 function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnType<typeof readEnds>[]): boolean {
   const { epoch } = ends[0]!;
   must(epoch <= roster.epoch, "a node's word is from a later epoch than the roster");
-  const { members, quorum } = roster.generationIn(epoch);
+  const { number, members, quorum } = roster.generationIn(epoch);
   const underLiveKeys = ends.filter((word, i) => {
     must(word.epoch === epoch && word.member > (ends[i - 1]?.member ?? -1), "the nodes' words are out of order");
     must(members.includes(word.member), "a node had no seat in the epoch of its word");
@@ -64,7 +64,9 @@ function checkWords(roster: Roster, group: number, subject: Bytes, ends: ReturnT
     return !tenure.isRetired;
   });
   must(ends.length >= quorum, "too few nodes have given their word");
-  return underLiveKeys.length > roster.present.faults;
+  // One honest word proves nothing, since a quorum can acknowledge a message without its node.
+  const behind = roster.generationsFrom(number - 1).map((of) => of.members.length - of.quorum);
+  return underLiveKeys.length > roster.present.faults + Math.max(...behind);
 }
 
 /** Gives the offsets that a partition has in the period. */

@@ -103,6 +103,10 @@ export class Roster {
     return this.generations.find((generation) => epoch <= generation.lastEpoch) ?? this.present;
   }
 
+  generationsFrom(number: number): Generation[] {
+    return this.generations.filter((generation) => generation.number >= number);
+  }
+
   /** The members who vote in that view of the group. */
   votersIn(group: number, view: bigint): Generation {
     const generation = this.generations[Number((view >> 32n) & 0xffn)];

@@ -169,6 +169,12 @@ final class ExportCommand implements Callable<Integer> {
             }
         }
         System.out.println("Wrote " + out + ". Check it with `tally verify`.\n" + VerdictText.describe(proof));
+        int members = client.roster().generation().size();
+        if (proof.words().stream().anyMatch(said -> said.ends().size() < members)) {
+            System.err.println(
+                    "Not every member's node gave its word, so the next change of the roster may leave this period not"
+                            + " conclusive. Run `tally anchor` on the folder now.");
+        }
         if (found.isEncrypted() && !withKeys) {
             System.err.println("Its messages are encrypted. With --with-keys, whoever gets the folder can read them.");
         }

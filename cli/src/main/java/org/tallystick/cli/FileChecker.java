@@ -139,14 +139,15 @@ final class FileChecker {
             ObjectNode json = MessageLines.JSON
                     .createObjectNode()
                     .put("valid", problem == null)
-                    .put("kind", "period-folder");
+                    .put("kind", "period-folder")
+                    .put("conclusive", finding.isConclusive());
             return json.put("file", finding.folder().toString())
                     .put("reason", problem == null ? null : "it lacks " + problem)
                     .toString();
         }
         String folder = SafeText.printable(finding.folder());
         return problem == null
-                ? "WHOLE  " + folder + ": " + finding.subject() + "."
+                ? (finding.isConclusive() ? "WHOLE  " : "NOT CONCLUSIVE  ") + folder + ": " + finding.subject() + "."
                 : "MISSING  " + folder + " lacks " + problem + ".";
     }
 

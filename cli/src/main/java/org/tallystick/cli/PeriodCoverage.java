@@ -19,8 +19,11 @@ import org.tallystick.ledger.log.BatchHeader;
 
 /** Holds each period's proof against the valid exports in its folder, and names what they lack. Thread-safe. */
 final class PeriodCoverage {
-    /** @param problem null if the period is whole */
-    record Finding(Path folder, String subject, @Nullable String problem) {}
+    /**
+     * @param problem null if the period is whole
+     * @param isConclusive false if it has a problem, or if retired keys could have made its proof or an export beside it
+     */
+    record Finding(Path folder, String subject, @Nullable String problem, boolean isConclusive) {}
 
     private record Place(Path folder, int partitionId) {}
 
@@ -40,6 +43,7 @@ final class PeriodCoverage {
     private final Map<Place, List<Span>> wanted = new HashMap<>();
     private final Map<Place, List<Span>> held = new HashMap<>();
     private final Set<Path> foldersOfParts = new TreeSet<>();
+    private final Set<Path> inconclusive = new TreeSet<>();
 
     private static Path folderOf(Path file) {
         return Objects.requireNonNullElse(file.normalize().getParent(), Path.of("."));
@@ -55,6 +59,10 @@ final class PeriodCoverage {
 
     synchronized void add(Path file, FileVerdict verdict) {
         Path folder = folderOf(file);
+        if ((verdict instanceof FileVerdict.OfExport || verdict instanceof FileVerdict.OfPeriod)
+                && !verdict.isConclusive()) {
+            inconclusive.add(folder);
+        }
         if (verdict instanceof FileVerdict.OfExport export) {
             BatchHeader first = export.extent().first();
             put(
@@ -110,14 +118,15 @@ final class PeriodCoverage {
                     .sum();
             String subject = SafeText.count(count, "message") + " of " + period.topic + ", " + period.times;
             if (problems.isEmpty()) {
-                findings.add(new Finding(period.folder, subject, null));
+                findings.add(new Finding(period.folder, subject, null, !inconclusive.contains(period.folder)));
             }
-            problems.forEach(problem -> findings.add(new Finding(period.folder, subject, problem)));
+            problems.forEach(problem -> findings.add(new Finding(period.folder, subject, problem, false)));
         }
         unproven.forEach(folder -> findings.add(new Finding(
                 folder,
                 "a period",
-                "a valid " + PeriodFolder.PROOF_NAME + ", so nothing shows that its exports are all")));
+                "a valid " + PeriodFolder.PROOF_NAME + ", so nothing shows that its exports are all",
+                false)));
         return findings;
     }
 

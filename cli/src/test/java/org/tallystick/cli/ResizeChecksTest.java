@@ -127,7 +127,9 @@ class ResizeChecksTest {
         SeatChange first = seat(3, 0, six.members().get(0));
         SeatChange second = seat(4, 1, six.members().get(1));
 
-        assertThat(WeakenedFiles.warningFor(six, first)).isEmpty();
+        assertThat(WeakenedFiles.warningFor(six, first).orElseThrow())
+                .contains("a period NOT CONCLUSIVE if it was exported before epoch 3 ")
+                .doesNotContain("Receipts", "retired a key");
         assertThat(WeakenedFiles.warningFor(six.supposing(first), second).orElseThrow())
                 .contains("member-0, member-1 will all have retired a key since epoch 0.", "before epoch 1 ");
     }

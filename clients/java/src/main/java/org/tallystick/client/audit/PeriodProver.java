@@ -88,10 +88,10 @@ public final class PeriodProver {
                             roster.charterOf(group),
                             wordsOf(group, subject, objections).stream()
                                     .filter(word -> agrees(word, group, subject, bounds, untilMillis, objections))
-                                    .limit(quorum)
                                     .toList()))
                     .toList();
-            if (words.stream().allMatch(word -> word.ends().size() == quorum)) {
+            // Each word beyond the quorum lets the proof outlast one more retired key.
+            if (words.stream().allMatch(word -> word.ends().size() >= quorum)) {
                 var keys = RosterProof.of(auditor.roster(), GroupTree.ROOT);
                 return new PeriodProof(sinceMillis, untilMillis, keys, placements, words, bounds);
             }

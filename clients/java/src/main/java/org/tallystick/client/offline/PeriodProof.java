@@ -27,6 +27,7 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.proof.WordCount;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.GroupTree;
@@ -52,7 +53,7 @@ public record PeriodProof(
     static final String FIRST_LINE = "tallystick-period-1\n";
     private static final int MAX_PLACEMENTS = 64;
 
-    /** What a quorum of one group's nodes said after the period. */
+    /** What at least a quorum of one group's nodes said after the period. */
     public record GroupWord(@Nullable Charter charter, List<TopicEnds> ends) implements Encodable {
         static GroupWord read(ByteReader in) {
             return new GroupWord(in.optional(Charter::read), in.list(Group.MAX_SIZE, TopicEnds::read));
@@ -245,7 +246,7 @@ public record PeriodProof(
         }
         Group then = verifier.roster().asOf(epoch).group(GroupTree.ROOT);
         check(ends.size() >= then.quorum(), "too few nodes have given their word");
-        return keysInUse > verifier.roster().group(GroupTree.ROOT).maxFaulty();
+        return keysInUse >= WordCount.needed(verifier.roster(), epoch);
     }
 
     private boolean verifyBounds(Bounds of, Verifier verifier, int group, int partition) throws InvalidProofException {

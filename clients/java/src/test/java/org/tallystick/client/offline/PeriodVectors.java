@@ -22,6 +22,7 @@ final class PeriodVectors extends ProofVector.Maker {
     private static final long THIRD = SECOND + 1;
     private static final long LATER = THIRD + 1000;
     private static final int TOPIC_ID = 2;
+    private static final int[] ALL_SEVEN = {0, 1, 2, 3, 4, 5, 6};
     private static final PeriodProof.Bounds EMPTY = new PeriodProof.Bounds(null, null, null);
 
     private interface Word {
@@ -96,7 +97,52 @@ final class PeriodVectors extends ProofVector.Maker {
                 "'conclusive':true");
         invalid("without-group-zero", period(grown, 0, LATER, List.of(ofHost), EMPTY, EMPTY, EMPTY), "every group");
         addSeats();
+        retireKeys();
         return vectors;
+    }
+
+    /** In each that is not conclusive, the keys in use could all be those of liars, and of honest nodes that were a moment behind. */
+    private void retireKeys() throws InvalidProofException {
+        valid("a-retired-word-among-five", idle(rotated(1), proofFactory, ProofFactory.QUORUM), "'conclusive':false");
+        valid("two-retired-words-among-seven", idle(rotated(2), proofFactory, ALL_SEVEN), "'conclusive':true");
+        valid("three-retired-words-among-seven", idle(rotated(3), proofFactory, ALL_SEVEN), "'conclusive':false");
+
+        Roster founders = grownTo(4).roster;
+        ProofFactory six = grownTo(6);
+        ProofFactory left = grownTo(6).without(2);
+        valid("a-leavers-word-among-four", idle(left, six, 2, 3, 4, 5), founders, "'conclusive':false");
+        valid("a-leavers-word-among-five", idle(left, six, 1, 2, 3, 4, 5), founders, "'conclusive':true");
+        valid("four-words-once-two-may-lie", idle(grownTo(7), six, 2, 3, 4, 5), founders, "'conclusive':false");
+        valid("five-words-once-two-may-lie", idle(grownTo(7), six, 1, 2, 3, 4, 5), founders, "'conclusive':true");
+
+        // Two of six may lack an acknowledged batch, whether the words are from just before there were six, or just
+        // after.
+        valid(
+                "three-in-use-from-before-six",
+                idle(withANewKey(grownTo(6)), grownTo(5), 0, 1, 3, 4),
+                founders,
+                "'conclusive':false");
+        valid(
+                "three-in-use-from-after-six",
+                idle(withANewKey(grownTo(6).without(2)), left, 0, 1, 3, 4),
+                founders,
+                "'conclusive':false");
+        valid(
+                "three-in-use-of-five",
+                idle(withANewKey(grownTo(5)), grownTo(5), 0, 1, 3, 4),
+                founders,
+                "'conclusive':true");
+    }
+
+    private static ProofFactory withANewKey(ProofFactory exchange) throws InvalidProofException {
+        exchange.changeSeat(0, exchange.roster.memberName(0));
+        return exchange;
+    }
+
+    /** It says that the topic is empty. Only its words are from then. */
+    static byte[] idle(ProofFactory now, ProofFactory then, int... members) {
+        var nothing = new TopicEnds.Draft(TOPIC_ID, 3, LATER, List.of(0L, 0L, 0L));
+        return period(now, 0, LATER, List.of(word(then, nothing, members)), EMPTY, EMPTY, EMPTY);
     }
 
     private void addSeats() throws InvalidProofException {

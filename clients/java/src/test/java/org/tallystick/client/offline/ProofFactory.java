@@ -329,7 +329,7 @@ final class ProofFactory {
         EpochProof link = link(
                 change(member, holder, keepsCredentials, node),
                 TIME_MILLIS + Math.max(1000, governance.height()),
-                QUORUM);
+                quorum());
         roster = link.extend(roster);
         governance = link.batch().head();
         authorities.set(member, authority);

@@ -32,6 +32,12 @@ final class RenewalVectors extends ProofVector.Maker {
         valid("receipt", join(anchored(timely), receipt), "'kind':'receipt','conclusive':true");
         valid("export", join(anchored(stamp(proofFactory, export)), export), "'kind':'export','conclusive':true");
         valid("stamped-after-one-change", join(anchored(stamp(rotated(1), receipt)), receipt), "'conclusive':true");
+        byte[] period = PeriodVectors.idle(proofFactory, proofFactory, ProofFactory.QUORUM);
+        valid("period", join(anchored(stamp(proofFactory, period)), period), "'kind':'period','conclusive':true");
+        valid(
+                "period-stamped-after-one-change",
+                join(anchored(stamp(rotated(1), period)), period),
+                "'kind':'period','conclusive':false");
 
         byte[] forged = proofFactory
                 .receipt(proofFactory.certified(proofFactory.batch(first.head(), "Pay 900")))

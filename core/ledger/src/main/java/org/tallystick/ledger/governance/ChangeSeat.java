@@ -12,6 +12,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.LevelRule;
+import org.tallystick.ledger.proof.WordCount;
 import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
@@ -114,14 +115,24 @@ public record ChangeSeat(SeatChange change) implements Change {
                     limit.describe(catalog.rules().limit(limit, "")),
                     limit.describe(catalog.rules().limitAmong(after.size(), limit, "")));
         }
-        int weakened = lastEpochNeedingAnchorsIn(roster.supposing(change));
+        Roster next = roster.supposing(change);
+        int weakened = lastEpochNeedingAnchorsIn(next);
         if (weakened > lastEpochNeedingAnchorsIn(roster)) {
             add(
                     lines,
-                    "receipts and exports from before epoch " + (weakened + 1) + " that have no later anchor",
+                    "receipts, exports and periods from before epoch " + (weakened + 1) + " that have no later anchor",
                     "valid",
                     "valid, but not conclusive unless more than " + after.maxFaulty()
                             + " of their signers' keys are in use."
+                            + " Run `tally anchor` on them before this is enacted");
+        }
+        int ofPeriods = WordCount.lastEpochWeakened(roster, next);
+        if (ofPeriods >= 0) {
+            add(
+                    lines,
+                    "periods that were exported before epoch " + (ofPeriods + 1) + " and never anchored",
+                    "valid",
+                    "valid, but not conclusive if too few nodes that keep their keys gave their word."
                             + " Run `tally anchor` on them before this is enacted");
         }
         return lines;

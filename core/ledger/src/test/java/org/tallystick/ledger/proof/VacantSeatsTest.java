@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -136,6 +137,30 @@ class VacantSeatsTest extends ScriptedRosters {
         assertThat(four.with(present).firstGenerationOf(1)).isEqualTo(four.generation());
         assertThat(four.with(ofFounders).firstGenerationOf(1)).isEqualTo(founding.generation());
         assertThat(four.with(present).keyEpoch(1)).isZero();
+    }
+
+    @Test
+    void aQuorumsFreshWordsAreEnoughAtEverySizeAndTheProposalShowsWhoseCeaseToBe() throws InvalidProofException {
+        var catalog = new Catalog(founding);
+        Roster roster = founding;
+        var weakenedBefore = new ArrayList<String>();
+        for (int step = 0; step < 12; step++) {
+            SeatChange change = step < 6 ? newSeat(roster) : leaving(roster, step - 2);
+            weakenedBefore.add(new ChangeSeat(change)
+                    .effectOn(catalog).differences().stream()
+                            .filter(line -> line.what().startsWith("periods"))
+                            .map(line -> line.what().replaceAll("[^0-9]", ""))
+                            .findAny()
+                            .orElse("-"));
+            EpochProof link = link(roster, change, catalog.head());
+            catalog.apply(link.batch());
+            roster = link.extend(roster);
+            assertThat(WordCount.needed(roster, roster.epoch()))
+                    .isLessThanOrEqualTo(roster.generation().quorum());
+        }
+
+        // To 5, 6, 7, 8, 9 and 10 members, and then down to 4.
+        assertThat(String.join(" ", weakenedBefore)).isEqualTo("- 1 3 - 4 6 - 8 9 - 11 12");
     }
 
     @Test

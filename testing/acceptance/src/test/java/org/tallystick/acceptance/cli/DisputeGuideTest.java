@@ -175,7 +175,7 @@ class DisputeGuideTest {
                 .succeeded();
         assertThat(type(4).out()).contains("Anchored 9 files in epoch 0");
         pass("propose retention customs.payments 1s");
-        assertThat(rotate(1)).doesNotContain("NOT CONCLUSIVE");
+        assertThat(rotate(1)).contains("a period NOT CONCLUSIVE").doesNotContain("Receipts");
         assertThat(rotate(2)).contains("before epoch 1 may then be NOT CONCLUSIVE", "tally anchor");
         rotate(3);
         tally("anchor kept.export");
@@ -191,7 +191,9 @@ class DisputeGuideTest {
         tally("roster update roster.json");
         Result weak = rig.tally("verify case --roster roster.json");
         assertThat(weak.exitCode()).isEqualTo(3);
-        assertThat(weak.out()).contains("NOT CONCLUSIVE  case/receipts").doesNotContain("VALID");
+        assertThat(weak.out())
+                .contains("NOT CONCLUSIVE  case/receipts", "NOT CONCLUSIVE  case/quarter: 5 messages")
+                .doesNotContain("VALID", "WHOLE");
 
         assertThat(type(5).out())
                 .contains("Anchored 9 files in epoch 3", PAYMENT, "WHOLE  case/quarter")
