@@ -8,13 +8,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.monitor.GroupHealth;
 import org.tallystick.node.monitor.ReplicaLoad;
 
-/** How busy each group is, for placing new partitions. Each figure is the median of what its nodes say, so it lies between two honest ones. */
+/** How busy each group is, for placing new partitions. Its rate and its bytes are the median of what its nodes say, so they lie between two honest ones. */
 final class GroupLoads {
     // Less than this in a group counts for little, or an idle exchange would place its topics by chance.
     private static final long NOTABLE_MESSAGES_PER_SECOND = 100;
@@ -25,8 +26,12 @@ final class GroupLoads {
     private final List<Load> loads = new ArrayList<>();
     private final int groupCount;
 
-    /** A group that does not certify is left out. */
-    GroupLoads(Roster roster, List<MemberStatus> nodes) {
+    /**
+     * A group that does not certify is left out.
+     *
+     * @param placements the partitions are counted by these, since a group hears of a new topic only a moment later
+     */
+    GroupLoads(Roster roster, List<MemberStatus> nodes, List<Placement> placements) {
         var exchange = new ExchangeStatus(roster, nodes);
         groupCount = roster.groups().size();
         for (int group = 0; group < groupCount; group++) {
@@ -42,15 +47,27 @@ final class GroupLoads {
                                         .mapToLong(member ->
                                                 node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L))
                                         .sum()),
-                        median(answers, NodeStatus::partitions)));
+                        partitionsIn(group, placements)));
             }
         }
     }
 
-    /** The client must have read the governance log, which names the added groups. */
     static GroupLoads ask(TallyClient client) {
+        // The governance log also names the added groups, so it is read first.
+        List<Placement> placements = client.governance()
+                .read(catalog -> catalog.topics().stream()
+                        .flatMap(topic -> topic.placements().stream())
+                        .toList())
+                .join()
+                .value();
         List<MemberStatus> nodes = client.status(false).join();
-        return new GroupLoads(client.roster(), nodes);
+        return new GroupLoads(client.roster(), nodes, placements);
+    }
+
+    private static long partitionsIn(int group, List<Placement> placements) {
+        return placements.stream()
+                .mapToLong(placement -> placement.countIn(group))
+                .sum();
     }
 
     /** What more than f of the group's replicas reach, so that liars cannot make it up. */

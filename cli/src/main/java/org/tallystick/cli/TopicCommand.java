@@ -179,7 +179,6 @@ final class TopicCommand {
         }
         try (TallyClient client = profile.connect()) {
             if (spread != null) {
-                client.listTopics().join();
                 request = new GrowTopic(
                         request.topic(),
                         request.partitionCount(),

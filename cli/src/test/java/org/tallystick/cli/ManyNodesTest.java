@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
@@ -85,17 +86,30 @@ class ManyNodesTest {
 
     @Test
     void partitionsAvoidBusyFullAndHaltedGroupsWhateverTwoLiarsSay() {
-        var loads = new GroupLoads(ROSTER, nodes((group, member) -> switch (group) {
-            case 0 -> rate(member < 2 ? 0 : 5000);
-            case 1 -> Map.of("shares.disk.used-bytes.3", 1L << 40);
-            case 2 -> member < 3 ? Map.of() : rate(0);
-            case 3 -> rate(member < 2 ? Long.MAX_VALUE : 0);
-            default -> rate(0);
-        }));
+        var loads = new GroupLoads(
+                ROSTER,
+                nodes((group, member) -> switch (group) {
+                    case 0 -> rate(member < 2 ? 0 : 5000);
+                    case 1 -> Map.of("shares.disk.used-bytes.3", 1L << 40);
+                    case 2 -> member < 3 ? Map.of() : rate(0);
+                    case 3 -> rate(member < 2 ? Long.MAX_VALUE : 0);
+                    default -> rate(0);
+                }),
+                List.of());
 
         assertThat(loads.isTelling()).isTrue();
         assertThat(loads.least(2)).containsExactly(3, 4);
-        assertThat(new GroupLoads(ROSTER, nodes((_, _) -> rate(3))).isTelling()).isFalse();
+        assertThat(new GroupLoads(ROSTER, nodes((_, _) -> rate(3)), List.of()).isTelling())
+                .isFalse();
+    }
+
+    @Test
+    void partitionsCountBeforeTheirGroupHasHeardOfThem() {
+        var justPlaced = new Placement("orders", 0, 1, 200, List.of(0, 2));
+
+        var loads = new GroupLoads(ROSTER, nodes((_, _) -> rate(0)), List.of(justPlaced));
+
+        assertThat(loads.least(2)).containsExactly(1, 3);
     }
 
     @Test

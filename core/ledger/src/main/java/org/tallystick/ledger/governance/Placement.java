@@ -61,7 +61,7 @@ public record Placement(
                 : IntStream.iterate(firstPartition + first, this::covers, id -> id + groups.size());
     }
 
-    int countIn(int group) {
+    public int countIn(int group) {
         int first = groups.indexOf(group);
         return first < 0 ? 0 : (partitionCount - first + groups.size() - 1) / groups.size();
     }
