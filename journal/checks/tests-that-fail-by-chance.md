@@ -31,3 +31,14 @@ of `RebuildTest`, the liar's forgeries were rejected 9 to 28 times, and in two r
 - `tally demo` fails if first-bank's node is held up just while the bank's client reads the governance log. It passed 16 runs with stops, of which 6 stopped only that node.
 - `LiesOnProcessesTest#signaturesAreCheckedOnlyWhereTagsAreAbusedAndThatStopsNothing` wants no signature checked in one round, but a slice that is late gets its signature checked.
   That round passed 18 times, 10 of them with stops.
+
+## Two that failed in one run of CI
+
+Both passed on the same code an hour before. CI keeps only the end of its output, so the second's message was lost.
+
+| Test | Cause | How sure | Fix |
+|---|---|---|---|
+| `ExchangeOverviewTest`, a growth went to groups 1 and 2 in place of 0 and 2 | The least busy groups were chosen by the partitions that their nodes counted. Group 1 had not yet heard of the two that it was given a moment before. | The order of the groups shows it: had group 0 only been left out, group 2 would have come first. | The partitions are counted in the governance log. |
+| `PublishAtItsRateTest`, after 28 s | A partition's second slice waits for the acknowledgement of its first. Another partition can fill the window meanwhile, which holds 20 s of that app's rate. The oldest line then waits behind later ones, and its timeout of 15 s ran all the while. | `TimeoutInTurnTest` fails so without the fix, and the time fits. But 19 runs on real processes beside a full check did not repeat it. | The timeout starts anew whenever a slice that was sent ahead of the oldest message is acknowledged. |
+
+So both were bugs of the product, and neither test was changed.

@@ -133,7 +133,7 @@ public final class Publisher implements AutoCloseable {
         driver.submit(() -> engine().limitRecoveries(limit));
     }
 
-    /** For an app that hands over a whole backlog at once. A message's delivery timeout then runs only once all earlier ones are acknowledged. */
+    /** For an app that hands over a whole backlog at once. A message's delivery timeout then runs only once all that is ahead of it is acknowledged. */
     public void timeOutInTurn() {
         driver.submit(() -> engine().timeOutInTurn());
     }

@@ -35,6 +35,10 @@ public final class PendingMessage extends OutgoingRecord {
     long ordinal;
 
     long acceptedAtMicros;
+
+    /** When it was put into a slice. Only a publisher that times out in turn notes that. */
+    long cutAtMicros = Long.MIN_VALUE;
+
     long loggedAtHeight;
     long loggedInRecovery;
 

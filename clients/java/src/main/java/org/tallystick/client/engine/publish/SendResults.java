@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.InFlightSlice;
 import org.tallystick.client.engine.verify.LoggedRecord;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.ClientException;
@@ -26,7 +27,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
 
     boolean timesOutInTurn;
 
-    /** When a message last became the oldest, by the acknowledgement of the one before it. */
+    /** When the oldest message last moved up in the line. */
     private long turnBeganAtMicros = Long.MIN_VALUE;
 
     /** The likely cause of a timeout, until the next acknowledgement. */
@@ -55,6 +56,12 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
         return message.isUntold;
     }
 
+    void onCut(InFlightSlice<PendingMessage> slice) {
+        if (timesOutInTurn) {
+            slice.forEachMessage(message -> message.cutAtMicros = scheduler.now());
+        }
+    }
+
     void blame(String cause) {
         suspectedCause = cause;
     }
@@ -62,7 +69,9 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     @Override
     public void acknowledge(PendingMessage message, LoggedRecord logged) {
         suspectedCause = null;
-        if (timesOutInTurn && message.equals(untold.oldest())) {
+        PendingMessage oldest = untold.oldest();
+        // A later message of another partition may have been sent first, and so is ahead of it too.
+        if (timesOutInTurn && oldest != null && message.cutAtMicros <= oldest.cutAtMicros) {
             turnBeganAtMicros = scheduler.now();
         }
         release(message);

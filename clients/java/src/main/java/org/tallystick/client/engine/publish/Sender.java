@@ -234,6 +234,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 var sent = new Transmission(
                         sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
                 cutAtMicros = scheduler.now();
+                results.onCut(sent.slice);
                 thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
