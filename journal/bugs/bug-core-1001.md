@@ -10,4 +10,8 @@
 
 **Cost.** One more round trip. Without a quorum the command waits for that question too, and then uses its own clock. So does one that signs offline, with `--history`.
 
+**Later.** That fallback was the same wrong answer: without a quorum, or with `--only-member`, `subscribe --since 1h` on a clock two hours ahead exited 0 with no message, and `proposal list --open` left out an open proposal.
+Now an age, the end of a period and the test message of `status` wait for a quorum's date as long as for any answer, and fail without one. One round of questions was not enough for that, since it gives the other members only 2 s after the first.
+Decisions are shown as of the log's last certified time then. Only a new proposal is still dated by the machine's clock, and says so, because a member must be able to sign one during an outage. Refusing lost for that reason.
+
 **Test.** `CommandsWithAWrongClockTest`.

@@ -34,10 +34,13 @@ final class ExchangeStatus {
         return new GroupHealth(roster.group(group), answersOf(nodesOf(group)));
     }
 
-    /** A sentence on how many more members may fail or lie, after a space. It is empty if the group is halted. */
+    /** A sentence on how many more members may fail or lie, after a space. It is empty if the group is halted, and for a guest, whom honest nodes show none of the counters that it takes. */
     String faultsBorneBy(int group) {
         GroupHealth health = healthOf(group);
-        if (!health.isCertifying()) {
+        long withCounters = health.answers().stream()
+                .filter(node -> !node.counters().isEmpty())
+                .count();
+        if (!health.isCertifying() || withCounters <= health.group().maxFaulty()) {
             return "";
         }
         long spare = health.answers().stream().filter(health::countsOn).count()

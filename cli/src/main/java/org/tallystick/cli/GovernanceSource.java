@@ -1,5 +1,8 @@
 package org.tallystick.cli;
 
+import java.time.Clock;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.Governance;
@@ -21,8 +24,13 @@ sealed interface GovernanceSource extends AutoCloseable {
 
     Governance online();
 
-    /** By the members' clocks, if a quorum can be asked. */
+    /** By which to show decisions. Without a quorum's date it is 0, so that the log's last certified time decides what has expired. */
     long dateMillis();
+
+    /** From which a new proposal is open. One can be signed without a quorum, and has only this machine's clock to go by then. */
+    default long signingDateMillis() {
+        return dateMillis();
+    }
 
     @Override
     void close();
@@ -44,7 +52,32 @@ sealed interface GovernanceSource extends AutoCloseable {
 
         @Override
         public long dateMillis() {
-            return client.governance().clock(GroupTree.ROOT).join().value().millis();
+            return quorumsClock().map(Clock::millis).orElse(0L);
+        }
+
+        @Override
+        public long signingDateMillis() {
+            return quorumsClock().map(Clock::millis).orElseGet(() -> {
+                Instant now = Instant.now();
+                System.err.println(
+                        "No quorum of members said what time it is, so the proposal is dated by this machine's"
+                                + " clock, which says " + now + ".");
+                return now.toEpochMilli();
+            });
+        }
+
+        /** A round of questions is short. It is worth repeating only if a quorum is there to confirm the log. */
+        private Optional<Clock> quorumsClock() {
+            QueryResult<Clock> first = client.governance().clock(GroupTree.ROOT).join();
+            if (!first.possiblyStale()) {
+                return Optional.of(first.value());
+            }
+            return query(Catalog::head).possiblyStale()
+                    ? Optional.empty()
+                    : client.governance()
+                            .confirmedClock(GroupTree.ROOT)
+                            .handle((clock, _) -> Optional.ofNullable(clock))
+                            .join();
         }
 
         @Override

@@ -59,7 +59,7 @@ final class SigningOptions {
     void propose(String reason, long validMillis, Request request) {
         SigningKey authority = governance.authority();
         try (GovernanceSource source = governance.open()) {
-            long dateMillis = source.dateMillis();
+            long dateMillis = source.signingDateMillis();
             OpenMotion signed = source.read(catalog -> {
                 int member = governance.memberIn(catalog.roster());
                 List<Change> changes = request.changes(catalog, catalog.roster().memberName(member));

@@ -30,13 +30,12 @@ final class TestMessage {
 
     /** Returns the topic's name once the group has acknowledged the message. The first use creates the topic. */
     static String publish(TallyClient client, String member, int group, Duration timeout) {
-        long dateMillis = client.governance().clock(group).join().value().millis();
-        long expiry = (dateMillis / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
-        PublisherOptions options = PublisherOptions.DEFAULT.withId(0, expiry);
         // An added group takes a new topic, so that each group has the partition with its place in the list.
         int groups = client.roster().groups().size();
         String name = member + ".status-" + groups;
         try {
+            long expiry = (TimeConverter.nowMillis(client, group) / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
+            PublisherOptions options = PublisherOptions.DEFAULT.withId(0, expiry);
             Topic topic = foundOrCreated(client, name, AppSet.of(member), groups);
             name = topic.name();
             if (!topic.groups().contains(group)) {

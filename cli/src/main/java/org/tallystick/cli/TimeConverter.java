@@ -5,8 +5,11 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -18,7 +21,15 @@ final class TimeConverter implements ITypeConverter<TimeConverter.Moment> {
     record Moment(long millis, boolean isAge) {
         /** An age counts from the date of that group's nodes, since it is held against times that they have certified. */
         long dateMillis(TallyClient client, int group) {
-            return isAge ? nowMillis(client, group) - millis : millis;
+            try {
+                return isAge ? nowMillis(client, group) - millis : millis;
+            } catch (CompletionException e) {
+                if (Tally.unwrap(e) instanceof ClientException refusal && refusal.failure() == Failure.UNAVAILABLE) {
+                    throw new CommandException(
+                            refusal.getMessage() + " In place of an age, give a time such as 2027-01-31T09:00:00Z.");
+                }
+                throw e;
+            }
         }
 
         Duration age(TallyClient client, int group) {
@@ -26,8 +37,9 @@ final class TimeConverter implements ITypeConverter<TimeConverter.Moment> {
         }
     }
 
+    /** By a quorum's clocks. It fails without one, since this machine's may be wrong. */
     static long nowMillis(TallyClient client, int group) {
-        return client.governance().clock(group).join().value().millis();
+        return client.governance().confirmedClock(group).join().millis();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,23 @@ class ResizeChecksTest {
         assertThat(borneAfterALeave(5, 1))
                 .isEqualTo(" It bears no further fault until `tally roster status` succeeds.");
         assertThat(borneAfterALeave(8, 7)).isEqualTo(" It bears 1 further fault until `tally roster status` succeeds.");
+    }
+
+    @Test
+    void aGuestIsToldNoCountOfFaultsEvenIfTheLiarsShowItCounters() {
+        RosterProgress complete = progress(7, 0, 0, Map.of());
+        List<MemberStatus> shown = complete.nodes().stream()
+                .map(node -> node.member() < 2
+                        ? node
+                        : new MemberStatus(
+                                node.group(),
+                                node.member(),
+                                node.memberName(),
+                                requireNonNull(node.status()).forAGuest()))
+                .toList();
+
+        assertThat(new ExchangeStatus(complete.roster(), shown).faultsBorneBy(0))
+                .isEmpty();
     }
 
     @Test

@@ -74,6 +74,13 @@ public final class Governance {
                         Clock.offset(Clock.systemUTC(), Duration.ofMillis(lead.orElse(0L))), lead.isEmpty()));
     }
 
+    /** The same, but it waits for a quorum as long as any request does, and then fails as {@code UNAVAILABLE}. */
+    public CompletableFuture<Clock> confirmedClock(int group) {
+        Objects.checkIndex(group, client.roster().groups().size());
+        return client.call(() -> driver.engine.admin().confirmedClockLeadMillis(group))
+                .thenApply(lead -> Clock.offset(Clock.systemUTC(), Duration.ofMillis(lead)));
+    }
+
     /** The whole log with its certificates, for {@link org.tallystick.ledger.governance.GovernanceAudit}. The client keeps it in memory from then on. */
     public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
         return client.call(() -> driver.engine.admin().history());

@@ -13,7 +13,9 @@ import org.tallystick.client.engine.metadata.GovernanceReader;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -83,6 +85,31 @@ public final class AdminEngine {
         var lead = new CompletableFuture<Optional<Long>>();
         routes.clocks.askForLeadMillis(routes.main(group), lead::complete);
         return lead;
+    }
+
+    /** The same, but it asks again until the request's time is up, and then fails. */
+    public CompletableFuture<Long> confirmedClockLeadMillis(int group) {
+        var lead = new CompletableFuture<Long>();
+        askForTheLead(routes.main(group), routes.requestDeadline(), lead);
+        return lead;
+    }
+
+    private void askForTheLead(Route route, long deadlineMicros, CompletableFuture<Long> lead) {
+        routes.clocks.askForLeadMillis(route, answer -> {
+            if (answer.isPresent()) {
+                scheduler.complete(lead, answer.get());
+            } else if (trusted.members.isHomeOnly() || scheduler.now() >= deadlineMicros) {
+                scheduler.fail(
+                        lead,
+                        new ClientException(
+                                Failure.UNAVAILABLE,
+                                "No quorum of members said what time it is, so nothing was done."));
+            } else {
+                scheduler
+                        .alarm(() -> askForTheLead(route, deadlineMicros, lead))
+                        .setIn(ClientTimings.RETRY_MICROS);
+            }
+        });
     }
 
     public DecisionSpread decisionSpread() {

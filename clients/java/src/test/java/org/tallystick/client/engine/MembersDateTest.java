@@ -14,4 +14,20 @@ class MembersDateTest {
 
         assertThat(exchange.await(confined.engine.admin().clockLeadMillis(0))).isEmpty();
     }
+
+    @Test
+    void aConfirmedDateWaitsForAQuorumThatIsLate() {
+        var exchange = new ScriptedExchange();
+        var app = exchange.app();
+        exchange.nodes.forEach(node -> node.clockErrorMillis = 7_200_000);
+        exchange.nodes.stream().skip(2).forEach(node -> node.isDown = true);
+        assertThat(exchange.await(app.engine.admin().clockLeadMillis(0))).isEmpty();
+
+        var lead = app.engine.admin().confirmedClockLeadMillis(0);
+        exchange.runFor(5_000);
+        assertThat(lead).isNotDone();
+        exchange.nodes.forEach(node -> node.isDown = false);
+
+        assertThat(exchange.await(lead)).isBetween(7_199_000L, 7_201_000L);
+    }
 }

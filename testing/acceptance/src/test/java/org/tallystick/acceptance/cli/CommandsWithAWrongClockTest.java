@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +56,9 @@ class CommandsWithAWrongClockTest {
                 .succeeded();
 
         assertThat(offBy(Duration.ofHours(2), "proposal list --open")).contains("delete topic");
+        assertThat(finishedOffBy(Duration.ofHours(2), "proposal list --open --only-member customs")
+                        .out())
+                .contains("delete topic");
     }
 
     @Test
@@ -103,6 +107,17 @@ class CommandsWithAWrongClockTest {
     @Test
     void recentMessagesAreRead() throws IOException {
         assertThat(offBy(Duration.ofHours(2), "subscribe orders --since 1h --max 2 --idle 30"))
+                .contains("first");
+    }
+
+    @Test
+    void withoutAQuorumsDateAnAgeIsRefusedAndATimeStillServes() throws IOException {
+        String confined = " --only-member customs --since ";
+        for (String command :
+                List.of("subscribe orders --idle 1", "find orders --contains first", "export orders --out recent")) {
+            finishedOffBy(Duration.ofHours(2), command + confined + "1h").failedSaying("No quorum", "what time it is");
+        }
+        assertThat(offBy(Duration.ofHours(2), "subscribe orders --max 2" + confined + "2020-01-01"))
                 .contains("first");
     }
 
