@@ -20,10 +20,13 @@ All seven were then merged. The new test passes with its mend, and the other six
 ## Not mended
 
 - One old folder that cannot be opened fails all of `rescue`, until it is renamed.
-- `rescue` takes keys from the longest governance log. Once the node has run on, that may be the new one, which lacks a lost topic.
 - A folder that was moved by hand, as on a mount point, does not count as set aside. So `supply` takes the store's lost branch into the empty folder, unless it too is given `--without-cold`.
 - Two branches within one recovery, as after whole machines were rolled back, are still compared by height.
 - Suspected: if a restored folder is set aside and the report leaves cold history out, nobody supplies the store's segments beyond a gap.
+
+The first refuses aloud, and the second puts the node on a lost branch, which it reports. The third takes more faults than the exchange bears. The last was never shown.
+
+One more was mended later. `rescue` took keys from the longest governance log, which lacks a lost topic once the node has run on, so its messages stayed sealed. It now takes the log that reaches furthest before the loss. `FoldersMovedAsideTest` failed without that.
 
 ## No fault found
 

@@ -47,7 +47,8 @@ public record OldFolder(Path path, int number) {
         } catch (IOException e) {
             throw new ConfigException(
                     "Nothing was done, because " + data + " cannot be renamed to " + old + " (" + e
-                            + "). Move all that it holds to another folder, and name that with --from when you supply and rescue.",
+                            + "). Move all that it holds to another folder, and name that with --from when you supply and rescue."
+                            + " Report and supply with --without-cold if it holds a branch that was given up.",
                     e);
         }
         try (var parent = FileChannel.open(old.resolveSibling("."))) {

@@ -127,7 +127,7 @@ public final class Rescue {
         }
     }
 
-    /** By the longest governance log of the data folders, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
+    /** By the governance log that reaches furthest before the loss, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
     public Catalog catalog() {
         if (catalog == null) {
             catalog = new Catalog(roster);
@@ -147,6 +147,14 @@ public final class Rescue {
             state = store.recovered();
             state.partitions().forEach(stored -> partitions.put(stored.partition(), stored));
             setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat(), files);
+        }
+
+        /** Only those can have the key of a lost message. A folder that has run on may have a longer log, without them. */
+        long decisionsFromBeforeTheLoss() {
+            boolean hasRunOn = config.seat().ordersGovernance()
+                    && state.recovery().enacted().number() >= bases.number();
+            long kept = hasRunOn ? bases.of(Catalog.GOVERNANCE_PARTITION).height() : Long.MAX_VALUE;
+            return Math.min(state.governance().size(), kept);
         }
 
         void addTo(LostMessages lost, int partition, KeptHeights kept) throws IOException {
@@ -171,8 +179,11 @@ public final class Rescue {
     private void write(List<Disk> disks, @Nullable GivenUpSegments cold, Sink sink) throws IOException {
         var known = new ArrayList<RecoveryBases>();
         var partitions = new TreeSet<Integer>();
+        governance = disks.stream()
+                .max(Comparator.comparingLong(Disk::decisionsFromBeforeTheLoss))
+                .map(disk -> disk.state.governance())
+                .orElse(List.of());
         for (Disk disk : disks) {
-            governance = disk.state.governance().size() > governance.size() ? disk.state.governance() : governance;
             known.add(disk.state.recovery().enacted());
             partitions.addAll(disk.partitions.keySet());
             partitions.addAll(disk.setAside.keySet());

@@ -134,6 +134,18 @@ class FoldersMovedAsideTest {
                             Files.readAllLines(folder.resolve("sealed.jsonl")).getLast());
             exchange.as(0, "recover open latest.json --out none.jsonl").failedSaying("line 1 of latest.json");
             assertThat(folder.resolve("none.jsonl")).doesNotExist();
+
+            // The holder starts afresh, and its new governance log outgrows the one that has the lost topic's key.
+            exchange.tally("recover set-aside --number 1 " + exchange.files.configFile(3))
+                    .succeeded();
+            onNode(exchange, "enact", 3).succeeded();
+            List.of("second", "third", "fourth").forEach(topic -> createEncrypted(exchange, topic));
+            exchange.nodes.node(3).start();
+            exchange.nodes.awaitCurrent(3);
+            exchange.nodes.killAll();
+            onNode(exchange, "rescue --out late.jsonl --authority " + exchange.files.authorityFile(0), 3)
+                    .succeeded();
+            assertThat(folder.resolve("late.jsonl")).hasSameTextualContentAs(folder.resolve("both.jsonl"));
         }
     }
 
