@@ -450,9 +450,9 @@ public final class Core {
         return recoveries.isConfirmed();
     }
 
-    /** True if the member's word on a recovery keeps this replica from counting it towards its catching up or its rejoining. */
+    /** True if the member's word on a recovery keeps this replica from counting it: to catch up, to rejoin, or to be up to date. */
     public boolean awaitsRecoveryOf(int member) {
-        return (amnesia.isPresent() || !recoveries.isConfirmed()) && recoveries.isAhead(member);
+        return recoveries.isAhead(member);
     }
 
     /**
