@@ -40,7 +40,8 @@ public final class GatewaySimulation {
     static final int PARTITIONS = 3;
 
     private static final List<Lie> LIES = Stream.of(Lie.values())
-            .filter(lie -> !List.of(Lie.FORBIDDEN_SLICE, Lie.FLOOD, Lie.SURVEY_BY_A_STOLEN_KEY)
+            .filter(lie -> !List.of(
+                            Lie.FORBIDDEN_SLICE, Lie.FLOOD, Lie.SURVEY_BY_A_STOLEN_KEY, Lie.LEAVERS_VOUCH_FOR_A_BASE)
                     .contains(lie))
             .filter(lie -> !RetiredKeyLies.LIES.contains(lie) && !RecoveryLies.LIES.contains(lie))
             .toList();

@@ -228,7 +228,7 @@ public final class Simulation {
         if (recovers()) {
             exchange.runUntil(() -> honestMachines().noneMatch(this::needsRebuilding));
         }
-        if (!awaitAQuorumOfHonestVoters()) {
+        if (!awaitAQuorumOfHonestVoters() || !awaitOneAmongThoseThatStay()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
             return;
         }
@@ -513,6 +513,7 @@ public final class Simulation {
                         && lie != Lie.GROWTH_HIDDEN
                         && lie != Lie.NEW_SEAT_HIDDEN
                         && lie != Lie.OLD_QUORUM_FINISHED
+                        && lie != Lie.LEAVERS_VOUCH_FOR_A_BASE
                         && !RetiredKeyLies.LIES.contains(lie)
                         && !RecoveryLies.LIES.contains(lie)
                         && lie != Lie.SURVEY_BY_A_STOLEN_KEY
@@ -523,6 +524,9 @@ public final class Simulation {
         withGuests(_ -> lies.add(Lie.FORBIDDEN_SLICE));
         if (has(Variant.GROWTH)) {
             lies.add(Lie.GROWTH_HIDDEN);
+        }
+        if (shareOfLeaves > 0) {
+            lies.add(Lie.LEAVERS_VOUCH_FOR_A_BASE);
         }
         // These have so many variants that they need more seeds than other lies do.
         lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
@@ -715,11 +719,7 @@ public final class Simulation {
      * member needs a liar's vote to rejoin, so the liars stop until it has. They may have done lasting harm to their own nodes, so the rejoining is owed only if a quorum of nodes vote.
      */
     private boolean awaitAQuorumOfHonestVoters() {
-        BooleanSupplier hasQuorum = () -> groups.stream()
-                .allMatch(group -> group.honest().stream()
-                                .filter(machine -> !machine.storage().hasLostVotes())
-                                .count()
-                        >= exchange.context().quorum());
+        BooleanSupplier hasQuorum = () -> hasHonestVoters(exchange.context().members());
         if (hasQuorum.getAsBoolean()) {
             return true;
         }
@@ -732,6 +732,30 @@ public final class Simulation {
         }
         setLying(true);
         return isOwed;
+    }
+
+    /** A leave that is under way may take one of P8's members away. The leave itself is owed all the same, and the rest is judged after it. */
+    private boolean awaitOneAmongThoseThatStay() {
+        List<Integer> staying = exchange.context().members().stream()
+                .filter(exchange.context().checker().honestMembers()::isStaying)
+                .toList();
+        if (rosterChanges == null || !rosterChanges.isUnderWay() || hasHonestVoters(staying)) {
+            return true;
+        }
+        int generation = generation();
+        exchange.runUntil(() -> generation() > generation || !rosterChanges.isUnderWay());
+        return awaitAQuorumOfHonestVoters();
+    }
+
+    /** True if in every group a quorum of these members are honest and remember their votes. */
+    private boolean hasHonestVoters(List<Integer> members) {
+        return groups.stream()
+                .allMatch(group -> members.stream()
+                                .map(group::member)
+                                .filter(machine ->
+                                        machine.isHonest() && !machine.storage().hasLostVotes())
+                                .count()
+                        >= SimulatedMembers.quorumOf(members.size()));
     }
 
     private boolean hasAQuorumThatVotes(SimulatedExchange group) {

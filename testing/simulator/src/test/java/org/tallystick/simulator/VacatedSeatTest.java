@@ -11,6 +11,7 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
@@ -19,15 +20,21 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RetiredKeyLies;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Generation;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.simulator.app.GuestApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.lie.SimulatedLiar;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
@@ -218,6 +225,56 @@ class VacatedSeatTest {
                 .hasMessageContaining("of no member");
     }
 
+    /** Seven bear two liars, and six only one. So the leaver and the next leader would be enough to name a base. */
+    @Test
+    void aLeaverAndALyingLeaderCannotPassOverACommittedBatch() {
+        found(7, 1);
+        publishAndWait(1);
+        Generation next = exchange.context().keyring().latest().generation().without(0, 1);
+        int leader = next.leader(RELEASES, next.firstView(0));
+        exchange.conspiracy().recruit(exchange.member(0), List.of(), 0);
+        exchange.conspiracy().recruit(exchange.member(leader), List.of(Lie.LEAVERS_VOUCH_FOR_A_BASE), 1);
+        Runnable heal = exchange.network()
+                .block((from, _, message) -> from.epochKnown() == 0 && isVoteOn(RELEASES, Phase.ATTEST, message));
+        Publication release = publish("release 4711");
+        exchange.runFor(SECOND / 10);
+
+        letLeave(0);
+        exchange.runUntil(members::isDoneEverywhere);
+        heal.run();
+
+        exchange.runUntil(release::isAcknowledged);
+        assertThat(exchange.count(Lie.LEAVERS_VOUCH_FOR_A_BASE)).isPositive();
+        assertThat(readAt(home)).containsExactly("release 0", "release 4711");
+    }
+
+    /** A lock from before the leave counts only once a quorum knows of no further recovery. No request waits, so nothing looks stalled. */
+    @Test
+    void aMemberThatTakesBackARecoveryHelpsToFinishWhatTheLeaveInterrupted() {
+        found(5, 1);
+        SimulatedMachine unaware = exchange.member(2);
+        SimulatedLiar liar = exchange.conspiracy().recruit(exchange.member(1), List.of(Lie.RECOVERY_MADE_UP), 1);
+        Runnable heal = exchange.network()
+                .block((from, to, message) ->
+                        isVoteOn(RELEASES, from.epochKnown() == 0 ? Phase.COMMIT : Phase.PREPARE, message)
+                                || (to.equals(unaware) && (proposesReleases(message) || message instanceof LockChain)));
+        publish("release 4711");
+        exchange.runFor(SECOND / 10);
+        desk.process().kill();
+        letLeave(0);
+        exchange.runFor(3 * SECOND);
+        exchange.member(3).cutPower();
+        assertThat(exchange.member(3).storage().wipe()).isTrue();
+        exchange.member(3).start();
+        exchange.runFor(3 * SECOND);
+        assertThat(exchange.count(Lie.RECOVERY_MADE_UP)).isPositive();
+
+        liar.turnsTo();
+        heal.run();
+
+        exchange.runUntil(() -> unaware.hasRekeyed(1));
+    }
+
     /** A liar shows its attestation to the leaver alone, and the three others are no quorum of five. */
     @Test
     void aLeaverThatAloneHoldsTheProofTellsTheOthers() {
@@ -312,6 +369,30 @@ class VacatedSeatTest {
         exchange.runUntil(publish("release 4711")::isAcknowledged);
         assertThat(exchange.count(Milestone.REJOINED)).isOne();
         assertThat(readAt(1)).hasSize(texts.size() + 1);
+    }
+
+    /** The liars then have a quorum of the founders, which must excuse nothing. It leaves the verdict to LOST_RIGHTS_STAY_LOST. */
+    @Test
+    void aLyingLeaderCannotLogAForbiddenSliceAfterSixHaveLeft() {
+        found(10, 1);
+        letLeaveInTurn(0, 1, 2, 3, 4, 5);
+        exchange.runUntil(() -> exchange.context().keyring().leakedEpochs() == 6);
+        GuestApp app = exchange.guestAt(home - 1);
+        app.publish(releases, 0);
+        exchange.runUntilAppsAreDone();
+        String owner = exchange.context().keyring().latest().memberName(home);
+        var closing = new SetAccess("releases", Right.PUBLISH, AppSet.of(owner));
+        var enacted = new ArrayList<SetAccess>();
+        exchange.enact(home, List.of(closing), () -> enacted.add(closing));
+        exchange.runUntil(() -> !enacted.isEmpty());
+
+        exchange.conspiracy().recruit(exchange.member(exchange.leaderOf(RELEASES)), List.of(Lie.FORBIDDEN_SLICE), 1);
+        app.publish(releases, 0);
+        exchange.runUntilAppsAreDone();
+        exchange.runFor(4 * SECOND);
+        publishAndWait(1);
+
+        assertThat(exchange.count(Lie.FORBIDDEN_SLICE)).isPositive();
     }
 
     /** Six that have left and one that stays are a quorum of the founders. */

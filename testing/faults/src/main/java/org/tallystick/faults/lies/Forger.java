@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -140,6 +141,18 @@ final class Forger {
     /** A batch that is just as valid as the model, but has another hash. */
     static Batch rival(Batch model, ChainHead parent) {
         return rebuild(model, parent, model.header().timeMillis() + 1, model.slices());
+    }
+
+    /** One with the same slices, for replicas that no longer take a batch of the model's governance height. */
+    Batch rivalOfToday(Batch model) {
+        if (model.isCheckpoint() || model.partition() == Catalog.GOVERNANCE_PARTITION) {
+            return rival(model, parentOf(model));
+        }
+        long governanceHeight =
+                host.knowledge().log(Catalog.GOVERNANCE_PARTITION).size();
+        int epoch = host.seat().roster().seatHistory().epochAt(governanceHeight);
+        return Batch.after(
+                parentOf(model), model.header().group(), epoch, host.dateMillis(), governanceHeight, model.slices());
     }
 
     /** Other records under the publisher's name, number and signature. */

@@ -2,7 +2,9 @@ package org.tallystick.faults.lies;
 
 import java.util.List;
 import java.util.NavigableMap;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Seat;
 
@@ -15,6 +17,11 @@ public interface LiarHost {
     List<Integer> accomplices();
 
     SigningKey keyOf(int accomplice);
+
+    /** The statement under the last key of each member that has left, as far as the liars have those. */
+    default List<Envelope> signedByLeavers(Statement statement) {
+        return List.of();
+    }
 
     RogueApp rogueApp();
 

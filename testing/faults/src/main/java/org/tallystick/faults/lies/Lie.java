@@ -108,6 +108,8 @@ public enum Lie {
     /** Its node goes on among the members of before, and tells nobody of the new seat. */
     NEW_SEAT_HIDDEN,
     OLD_QUORUM_FINISHED,
+    /** Members that have left join the liars in naming a base that was never prepared, so that it needs no proof. */
+    LEAVERS_VOUCH_FOR_A_BASE,
     /** From a thief that connects under a member's key, to a node that does not know it to be retired. */
     SURVEY_BY_A_STOLEN_KEY,
 

@@ -60,6 +60,7 @@ final class NewViewLies extends LieFamily {
                     honestReports
                             .computeIfAbsent(term, _ -> new TreeMap<>())
                             .put(peer, new Signed<>(viewChange, envelope.proofOf(i)));
+                    startOnLeaversWords(term);
                     startIfDrawnOut(term);
                 }
             }
@@ -121,6 +122,40 @@ final class NewViewLies extends LieFamily {
                 .orElse(null);
         var starts = new NewViews(List.of(new NewView(term.view, base, proof, reportsUpTo(base, unproven))));
         liar.peers().forEach(peer -> say(peer, starts).forEach(told -> liar.send(peer, told)));
+    }
+
+    /** It calls the certified head a lock of the view before, which outranks every true one, and proposes a rival of what is locked above. */
+    private void startOnLeaversWords(Term term) {
+        if (!liar.always(Lie.LEAVERS_VOUCH_FOR_A_BASE)
+                || host.seat().generation().leader(term.partition, term.view) != liar.member()
+                || plots.containsKey(term)) {
+            return;
+        }
+        var unproven = new NewView(term.view, forger.noLock(term.partition), null, List.of());
+        int next = known.log(term.partition).size() + 1;
+        Batch dropped = reportsFor(unproven).stream()
+                .map(signed -> signed.statement().lock())
+                .filter(lock -> lock.height() == next && lock.view() < term.view - 1)
+                .flatMap(lock -> known.batch(lock.batchHash()).stream())
+                .findFirst()
+                .orElse(null);
+        if (dropped == null) {
+            return;
+        }
+        var base = new Leaf(
+                term.partition, term.view - 1, next - 1, dropped.header().parent());
+        var word = new Statement.ViewChange(term.view, base, List.of());
+        List<Envelope> ofLeavers = host.signedByLeavers(word);
+        var reports = new ArrayList<Signed<Statement.ViewChange>>();
+        ofLeavers.forEach(envelope -> reports.add(new Signed<>(word, envelope.proofOf(0))));
+        reports.addAll(reportsUpTo(base, unproven));
+        if (!ofLeavers.isEmpty() && reports.size() >= host.seat().quorum()) {
+            liar.told(Lie.LEAVERS_VOUCH_FOR_A_BASE);
+            var start = new NewView(term.view, base, null, reports);
+            var rival = new Proposal(List.of(forger.entry(term.view, forger.rivalOfToday(dropped), null)));
+            plots.put(term, new Plot(start, rival));
+            liar.peers().forEach(peer -> liar.send(peer, new NewViews(List.of(carryOutPlot(peer, start)))));
+        }
     }
 
     private boolean isReplaced(int peer, Proposal.Entry entry) {

@@ -41,7 +41,7 @@ import org.tallystick.simulator.world.World;
 
 /** Checks what applications are told, against the log. Every message that an honest app sends has its own text. */
 public final class AppAudit {
-    private record Sent(long number, long atMicros) {}
+    private record Sent(long number, long atMicros, long dateMillis) {}
 
     /** By app, so that the order is checked across the IDs that its publisher goes through. */
     private record Lane(AppId app, long process, int partition) {}
@@ -110,7 +110,7 @@ public final class AppAudit {
 
     public void onSent(PublisherId publisher, String text) {
         honestApps.add(publisher.app());
-        sent.putIfAbsent(text, new Sent(sent.size(), world.nowMicros()));
+        sent.putIfAbsent(text, new Sent(sent.size(), world.nowMicros(), world.trueDateMillis()));
     }
 
     /** The app's publishers run side by side. Each keeps its instance through its renewals, and has an order of its own. */
@@ -213,11 +213,10 @@ public final class AppAudit {
                 isTrue(partition, receipt)
                         && textOf(plainOf(receipt.origin(), receipt.record())).equals(text),
                 () -> "'" + text + "' got a false " + receipt);
-        long sentAt = Objects.requireNonNull(sent.get(text)).atMicros;
+        Sent original = Objects.requireNonNull(sent.get(text));
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
-                honestMembers.isQuorumWithLiars(honestMembers.honest().stream()
-                        .filter(member -> lastVoteMicros[member] > sentAt)
-                        .count()),
+                honestMembers.isQuorumWithLiarsAfter(
+                        original.dateMillis, member -> lastVoteMicros[member] > original.atMicros),
                 () -> "too few members have voted since '" + text + "' was sent");
         world.coverage().count(Milestone.MESSAGE_ACKNOWLEDGED);
         return !messageRecord.isLost(receipt.chainHash());

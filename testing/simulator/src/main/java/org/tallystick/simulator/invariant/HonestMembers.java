@@ -2,9 +2,12 @@ package org.tallystick.simulator.invariant;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -18,6 +21,9 @@ public final class HonestMembers {
 
     /** The seats of each generation so far, which some nodes may not know yet. */
     private final List<List<Integer>> generations = new ArrayList<>();
+
+    /** By generation, the true date of the last honest vote in its views. */
+    private final Map<Integer, Long> lastVoteMillis = new HashMap<>();
 
     private int size;
 
@@ -116,9 +122,25 @@ public final class HonestMembers {
         return honestMembers >= honestInQuorumOf(generationOf(view));
     }
 
-    /** For what no view dates: among the members of any time so far. */
-    public boolean isQuorumWithLiars(long honestMembers) {
-        return isQuorumWithLiarsSince(0, honestMembers);
+    /** An honest member has voted. */
+    void onVote(long view, long dateMillis) {
+        lastVoteMillis.put(generationOf(view), dateMillis);
+    }
+
+    /**
+     * For what no view dates: whether the liars and these members are a quorum of a generation that was still at work on that date, or
+     * began later. An older one does not count, since its leaked keys may be a quorum by themselves.
+     */
+    boolean isQuorumWithLiarsAfter(long dateMillis, IntPredicate isCounted) {
+        int first = IntStream.range(0, generation())
+                .filter(generation -> lastVoteMillis.getOrDefault(generation, Long.MIN_VALUE) >= dateMillis)
+                .findFirst()
+                .orElse(generation());
+        return IntStream.rangeClosed(first, generation())
+                .anyMatch(generation -> honestInQuorumOf(generation)
+                        <= seatsOf(generation).stream()
+                                .filter(member -> isHonest(member) && isCounted.test(member))
+                                .count());
     }
 
     /** For words that name that generation or a later one. */

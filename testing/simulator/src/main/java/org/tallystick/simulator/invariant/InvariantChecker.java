@@ -480,6 +480,7 @@ public final class InvariantChecker {
         requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
         requireOwnPartition(member, leaf);
         requireOwnGeneration(member, leaf);
+        honestMembers.onVote(leaf.view(), world.trueDateMillis());
         votesOf(leaf.partition(), leaf.view())
                 .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
         if (vote.phase() == Phase.ATTEST) {

@@ -87,8 +87,7 @@ public final class RightsAudit {
                 }
                 world.coverage().count(Milestone.LOGGED_WHILE_LOSING_THE_RIGHT);
                 Invariant.LOST_RIGHTS_STAY_LOST.require(
-                        honestMembers.isQuorumWithLiars(
-                                honestUnawareOf(lostAt, messageRecord.firstSeenMillis(batch) - GRACE_MILLIS)),
+                        hadAQuorumUnawareOf(lostAt, batch),
                         () -> TraceFormat.slice(header) + " was proposed long after its publisher had lost the right");
             }
         }
@@ -102,17 +101,16 @@ public final class RightsAudit {
             lastInForce--;
         }
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                lastInForce == head
-                        || honestMembers.isQuorumWithLiars(
-                                honestUnawareOf(lastInForce + 1, messageRecord.firstSeenMillis(batch) - GRACE_MILLIS)),
+                lastInForce == head || hadAQuorumUnawareOf(lastInForce + 1, batch),
                 () -> TraceFormat.batch(batch) + " was proposed long after its retention had been replaced");
     }
 
-    private long honestUnawareOf(long height, long atMillis) {
-        return honestMembers.honest().stream()
-                .map(heldSinceMillis::get)
-                .filter(since -> since.size() < height || since.get((int) height - 1) > atMillis)
-                .count();
+    private boolean hadAQuorumUnawareOf(long height, Batch batch) {
+        long proposedMillis = messageRecord.firstSeenMillis(batch);
+        return honestMembers.isQuorumWithLiarsAfter(proposedMillis, member -> {
+            List<Long> since = heldSinceMillis.get(member);
+            return since.size() < height || since.get((int) height - 1) > proposedMillis - GRACE_MILLIS;
+        });
     }
 
     public @Nullable Topic topicOf(int partition) {

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
@@ -115,6 +116,15 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
     @Override
     public SigningKey keyOf(int accomplice) {
         return keyIn(context.keyring().lastWith(accomplice), accomplice);
+    }
+
+    @Override
+    public List<Envelope> signedByLeavers(Statement statement) {
+        return IntStream.range(0, roster().members().size())
+                .filter(member -> roster().hasLeft(member)
+                        && !context.checker().honestMembers().isHonest(member))
+                .mapToObj(leaver -> sign(context.keyring().lastWith(leaver).epoch(), leaver, statement))
+                .toList();
     }
 
     /** One that has left goes on as if it had not. */

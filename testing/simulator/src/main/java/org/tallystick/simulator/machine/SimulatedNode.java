@@ -284,6 +284,9 @@ final class SimulatedNode implements Platform, PeerSender {
         });
         if (next != NodeAssembly.NO_MORE_TURNS) {
             loopTimer.ringWithin(clock.trueMicrosUntil(next));
+        } else if (!seat.isOutgrownBy(rosters.get())) {
+            // A liar's replica has itself certified the change that it hides. It has ended in the midst of that turn.
+            machine.retire(this);
         }
     }
 
