@@ -103,15 +103,12 @@ The model had that very bug as `BUG_LEAVER_COUNTS`, and I had taken the code to 
 
 My own reading found that a recovery which is enacted after a signer has left dropped that signer's approval, so that nobody could have been shown it afterwards. The approval now goes with the others.
 
+Three seeds, 700546, 700555 and 700566, failed `PROGRESS` with `--resizes --mixed`, and three invariants had become weak. [A later page](checks/three-seeds-that-stood-still.md) has their causes, and the lie that was missing.
+
 ## What is left
 
-- **Three seeds fail `PROGRESS` with `--resizes --mixed`, and their causes are not known:** 700546, 700555 and 700566, at the commit "Judge the simulator's words on a topic's end by the quorum of their own time". 700555 only grows, and the others have leaves. Trace them first.
-  In each, one honest node has amnesia and the quorum needs it or a liar. In the first two it is left abstaining in one place while the liars pause. In the third a leave was enacted just after the storm, when the simulator had already decided that progress was owed.
 - The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
-- A simulated liar should put a leaver's `ViewChange` into its `NewView`s.
-  The model should let f + 1 voices name a base that was never prepared.
 - **A period's proof can hide messages once a key of its epoch has leaked.** The second reading traced that. It has [since been mended](bugs/a-period-that-hid-messages.md).
-- **Three checks of the simulator are weak once leavers' keys have leaked,** since `HonestMembers.isQuorumWithLiars` takes the smallest quorum of any generation: `P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM`, `LOST_RIGHTS_STAY_LOST` and `NOTHING_IS_DROPPED_EARLY`. They should go by the generations since the message was sent. The seeds above say little about those three.
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
 - `tally recover` has not been run across a leave on real folders. The simulator runs the same planner, but not the files.
 - A vacant seat has no limit in `DiskShares`, so that what its apps had under way can be inherited. No test reaches that.

@@ -9,7 +9,7 @@ Line numbers are those of that commit. "Traced" means that each step was followe
 | 2 | A period that hides acknowledged messages is conclusive in both verifiers, once a leaver's key has leaked. | Traced. It is older than leaving. |
 | 3 | Three invariants of the simulator become weak or empty once leavers' keys have leaked. | Traced. |
 
-Finding 1 was fixed in 22054a7cf, with a test. No sweep has run since. Finding 2 was [fixed later](../bugs/a-period-that-hid-messages.md), by a stricter rule than the one below. Finding 3 is open.
+Finding 1 was fixed in 22054a7cf, with a test. Finding 2 was [fixed later](../bugs/a-period-that-hid-messages.md), by a stricter rule than the one below. [So was finding 3](three-seeds-that-stood-still.md).
 
 ## 1. A leaver vouches for a base
 

@@ -38,6 +38,11 @@
 #define voices(set, v) count(((set) | liars) & seats(v))
 #endif
 #define isQuorum(set, v) (voices(set, v) >= quorum(v))
+#ifdef BUG_LEAVER_VOUCHES
+#define vouchers(set, v) count(((set) | liars) & (seats(v) | SEATS0))
+#else
+#define vouchers(set, v) voices(set, v)
+#endif
 
 /* A leaf is a view and one of two rival batches. 0 is the empty log. */
 #define leaf(v, x)     (1 + 2 * (v) + (x))
@@ -53,8 +58,9 @@ byte prepared, certified;       /* Sets of leaves, less 1. */
 byte nearlyCommitted;           /* Those of earlier generations to which the later liars' votes would give a quorum. */
 byte speakers, allowed, proposed, commits;
 byte v, s, l;
-hidden byte i, j, covered, oneLog;
+hidden byte i, j, covered, naming, oneLog;
 
+#define isBelieved(l, set) (has(prepared, (l) - 1) || vouchers(set, v) > faults(count(seats(v))))
 #define isHonest(s)    has(seats(v) & ~liars, s)
 
 /* Epochs.isGateOpen. The code demands a batch of that generation's epochs, which only its views or later ones can certify. */
@@ -154,14 +160,16 @@ inline rejoinIfSafe() {
     l = 0
 }
 
-/* Inspector.verifyNewView: the base is prepared, and the locks of a quorum do not outrank it. An empty one allows either batch. */
+/* Inspector.verifyNewView: the base is prepared or f + 1 name it, and the locks of a quorum do not outrank it. An empty one allows either batch. */
 inline findBases() {
     for (j : 0 .. 2 * v) {
         covered = 0;
+        naming = 0;
         for (i : 0 .. SEATS - 1) {
-            covered = covered | (has(speakers, i) && rank(lock[i]) <= rank(j)) << i
+            covered = covered | (has(speakers, i) && rank(lock[i]) <= rank(j)) << i;
+            naming = naming | (has(speakers, i) && lock[i] == j) << i
         }
-        allowed = allowed | (isQuorum(covered, v) -> (j == 0 -> 3 : has(prepared, j - 1) << batchOf(j)) : 0)
+        allowed = allowed | (isQuorum(covered, v) -> (j == 0 -> 3 : isBelieved(j, naming) << batchOf(j)) : 0)
     }
 }
 
