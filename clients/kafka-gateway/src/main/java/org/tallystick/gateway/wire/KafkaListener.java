@@ -70,6 +70,9 @@ public final class KafkaListener implements AutoCloseable {
             throw new IOException(
                     "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
         }
+        if (loginFiles != null) {
+            DeferredAccept.askFor(port());
+        }
     }
 
     private void admit(SocketChannel channel, Login login, RequestHandler.Source sessions) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +129,20 @@ class GatewayLoginTest {
                     .flatMap(TopicDescription::authorizedOperations)
                     .containsExactlyInAnyOrder(
                             AclOperation.WRITE, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
+        }
+    }
+
+    /** kafka-python stops for good if its connection is reset before it has begun with TLS. */
+    @Test
+    void aKilledGatewayResetsNoConnectionThatHasYetToSendAByte() throws Exception {
+        int doomedPort = GatewayRig.freePort();
+        try (var silent = new Socket()) {
+            try (var _ = gatewayRig.startGatewayWithPasswords(doomedPort)) {
+                silent.connect(new InetSocketAddress("127.0.0.1", doomedPort));
+            }
+            silent.setSoTimeout(500);
+
+            assertThatThrownBy(silent.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
         }
     }
 
