@@ -544,7 +544,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [backup-older-than-cold-history](backup-older-than-cold-history.md) | A recovery could not use a backup whose cold history had been trimmed since |
 | [two-slips-in-following-a-growth](two-slips-in-following-a-growth.md) | A seek to a foreign position never ended, and a subscriber got partitions that it had not asked for |
 | [many-publishers-on-one-connection](many-publishers-on-one-connection.md) | A client with many busy publishers closed each connection and sent everything again, for ever |
-| [kafka-python-and-a-reset-before-tls](kafka-python-and-a-reset-before-tls.md) | kafka-python's producer stops for good if a gateway is killed as it connects with TLS (in that library, open) |
+| [topics-of-an-expired-guest](topics-of-an-expired-guest.md) | A gateway went on describing topics to an app whose credential had expired or been revoked |
+| [kafka-python-and-a-reset-before-tls](kafka-python-and-a-reset-before-tls.md) | kafka-python's producer stops for good if a gateway is killed as it connects with TLS (in that library; the gateway now avoids it) |
 | [a-start-that-a-pause-moved](a-start-that-a-pause-moved.md) | Resuming a paused partition moved the start that a reader saves |
 | [bug-new-operator-1](bug-new-operator-1.md) | NEW-OPERATOR-1: a node that had reported for a recovery could still start from another data folder |
 | [bug-new-operator-2](bug-new-operator-2.md) | NEW-OPERATOR-2: a rival's file named `-h` made `tally verify *` exit 0 |

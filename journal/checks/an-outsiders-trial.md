@@ -70,6 +70,6 @@ It still does not check reading against the expiry, which only a story does.
 
 - After a change of the roster, a guest's `tally status` says that a group "bears no further fault until `tally roster status` succeeds", where a full app's says that it bears one. A guest is shown no counters, so it should say nothing there. It has since been mended in that way.
 - A guest whose credential is void, and whose roster is too old to show that, waits 30 s and is then told that too few members answer. The lines above that give the reason.
-- A gateway still lists and describes an expired guest's former topics to it, from its last copy. It serves no record or offset.
+- A gateway still lists and describes an expired guest's former topics to it, from its last copy. It serves no record or offset. That has [since been mended](../bugs/topics-of-an-expired-guest.md).
 - A guest can make a shared gateway unready once its claim has been held, if anything of its own then keeps the claim from being written. That was not tried.
 - Not tried: a recovery, a cluster of gateways, hundreds of guests, and nodes of two releases.

@@ -79,6 +79,10 @@ final class ClusterAnswers {
     }
 
     private CompletableFuture<Boolean> mayCount(boolean isConfirmed, ClusterMetadata shown, MetadataRequest request) {
+        if (shared.app().revoked().isDone()) {
+            // It will be given no count, but a refusal for each topic.
+            return CompletableFuture.completedFuture(true);
+        }
         return isConfirmed || !knowsEnough(shown, request)
                 ? CompletableFuture.completedFuture(isConfirmed)
                 : peers.whenProbedAgain().thenApply(_ -> knowsEnough(shown, request));

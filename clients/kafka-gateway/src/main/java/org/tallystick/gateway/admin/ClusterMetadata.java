@@ -135,6 +135,9 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
 
     /** kafka-python shows any failure to make the list as an empty one. */
     private static CompletableFuture<List<Topic>> allTopicsOf(GatewayApp app, boolean hasQuorum) {
+        if (app.revoked().isDone()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         List<Topic> lastSeen = hasQuorum ? List.of() : app.topics().lastSeen(app::lists);
         return lastSeen.isEmpty()
                 ? app.client()

@@ -68,7 +68,7 @@ public final class GatewayApp {
         this.client = client;
         this.member = member;
         this.id = id;
-        this.topics = new KnownTopics(client, id.isGuest());
+        this.topics = new KnownTopics(client, id.isGuest(), this::noteIfRevoked);
         this.numbers = new KafkaNumbers(client);
     }
 
@@ -105,7 +105,7 @@ public final class GatewayApp {
         return contactsByGroup.computeIfAbsent(group, _ -> new QuorumContact(System::nanoTime));
     }
 
-    /** Completes if the governance log shows that the credential is revoked, which is for good. */
+    /** Completes if the governance log shows that the credential is revoked, or a quorum that it has expired. Either is for good. */
     public CompletableFuture<ClientException> revoked() {
         return revoked;
     }
@@ -183,6 +183,10 @@ public final class GatewayApp {
 
     /** Like {@link #topic}, but it also fails if the app may neither read it nor publish to it. */
     public CompletableFuture<Topic> usableTopic(@Nullable String topic) {
+        if (revoked.isDone()) {
+            // The copies still show the rights that it had.
+            return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
+        }
         Predicate<Topic> isUsable = found -> allows(found, Right.READ) || allows(found, Right.PUBLISH);
         return lookAgainUnless(isUsable, topic).thenCompose(_ -> topic(topic)).thenApply(found -> {
             if (!isUsable.test(found)) {

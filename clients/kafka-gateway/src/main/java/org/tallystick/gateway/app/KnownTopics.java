@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class KnownTopics {
 
     private final TallyClient client;
     private final boolean isOfAGuest;
+    private final Consumer<Throwable> onFailedLook;
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
 
     /** A topic is first found on one member's word, which may be from before a growth. */
@@ -75,7 +77,8 @@ public final class KnownTopics {
     /** From when a caller has waited in vain until a quorum answers. */
     private volatile boolean isInOutage;
 
-    KnownTopics(TallyClient client, boolean isOfAGuest) {
+    KnownTopics(TallyClient client, boolean isOfAGuest, Consumer<Throwable> onFailedLook) {
+        this.onFailedLook = onFailedLook;
         this.isOfAGuest = isOfAGuest;
         this.client = client;
     }
@@ -248,6 +251,9 @@ public final class KnownTopics {
         }
         var _ = Futures.attempt(this::readTheLog).whenComplete((hasQuorum, error) -> {
             boolean isConfirmed = error == null && hasQuorum;
+            if (error != null) {
+                onFailedLook.accept(error);
+            }
             if (!KafkaErrors.is(Failure.UNAVAILABLE, error)) {
                 hasHeard = true;
             }

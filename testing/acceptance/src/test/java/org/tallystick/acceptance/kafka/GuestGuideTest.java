@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -221,6 +222,33 @@ class GuestGuideTest {
                             .allTopicNames()
                             .get())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    @Order(4)
+    void aGatewayShowsAnExpiredGuestNoTopic() throws Exception {
+        int port = GatewayRig.freePort();
+        var users = new Users(folder.resolve("users"));
+        users.set("visitor", "secret", folder.resolve("forwarder.profile"));
+        try (var _ = rig.startGatewayWithPasswords(port)) {
+            tally("credential issue forwarder --guest --valid-for 15s --out visit.profile" + SIGNED)
+                    .succeeded();
+            users.set("visitor", "secret", folder.resolve("visit.profile"));
+            try (var admin = Admin.create(rig.settings(rig.loginAs("visitor", port)))) {
+                BooleanSupplier isRefused = () -> admin.describeTopics(List.of("customs.advices"))
+                        .allTopicNames()
+                        .toCompletionStage()
+                        .handle((_, error) -> String.valueOf(error).contains("TopicAuthorization"))
+                        .toCompletableFuture()
+                        .join();
+                // This gives the gateway its copy, unless the machine is so slow that the time is already up.
+                var _ = isRefused.getAsBoolean();
+                tally("subscribe customs.advices --profile visit.profile").failedSaying("expired at");
+
+                GatewayRig.until("it refused to describe the topic", isRefused);
+                assertThat(admin.listTopics().names().get()).isEmpty();
+            }
         }
     }
 
