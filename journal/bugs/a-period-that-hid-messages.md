@@ -25,9 +25,10 @@ Three more things changed with it.
 - `tally verify` printed `WHOLE` for a folder whose proof was not conclusive, although it exited 3. The guide tells the auditor to look for that line. It now prints `NOT CONCLUSIVE` there, and the page leaves its sentence out.
 - The proposals of a key, a seat or a leave say up to which epoch periods may be weakened.
 
-Anchoring needed no change. A stamped file is judged by the roster of its stamp, so a period that was conclusive then stays so, and one that was not never becomes so.
+A stamped file is judged by the roster of its stamp, so a period that was conclusive then stays so, and a stamp never makes one so. But one change can now weaken a period that was never anchored, and `tally anchor` used to refuse it.
+It now has the nodes prove that period again while its messages are kept, and replaces the proof only if the offsets are the same. `DisputeGuideTest` gives it a true one, and one that three retired keys pass off as empty.
 
 **Tests.** Twelve new vectors, which both verifiers judge. Seven of them were wrongly called conclusive before the fix, among them the reader's `a-leavers-word-among-four` and `period-stamped-after-one-change`.
-`three-in-use-from-before-six` and `three-in-use-from-after-six` are those that the reader's cure would pass. The forgery was not played on real processes.
+`three-in-use-from-before-six` and `three-in-use-from-after-six` are those that the reader's cure would pass. The forgery with slow honest nodes was not played on real processes.
 
 **Cost.** With all words, a period of 3f + 1 members outlasts f retired keys, as a receipt does. Each node that did not answer takes one off that. Growth weakens a period sooner than a receipt: the words of four members are not conclusive among seven.

@@ -42,7 +42,7 @@ final class AnchorCommand implements Callable<Integer> {
             // Nothing may be judged by keys that a quorum knows to be retired.
             GovernanceSource.failIfInDoubt(
                     client.governance().read(Catalog::head).join().possiblyStale());
-            var archive = new ArchiveRenewal(client);
+            var archive = new ArchiveRenewal(client, profile.timeout());
             int renewed = archive.renew(List.copyOf(files.values()));
             System.out.println("Anchored " + SafeText.count(renewed, "file") + " in epoch " + archive.epoch() + ".");
             return renewed == files.size() ? 0 : 1;

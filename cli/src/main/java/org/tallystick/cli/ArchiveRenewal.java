@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.audit.AnchorFetcher;
@@ -23,6 +25,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.ExportWriter;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.client.offline.Renewal;
 import org.tallystick.config.AtomicFile;
@@ -53,6 +56,7 @@ final class ArchiveRenewal {
     }
 
     private final TallyClient client;
+    private final Duration patience;
     private final Roster roster;
     private final RosterProof keys;
     private final AnchorFetcher anchors;
@@ -61,8 +65,9 @@ final class ArchiveRenewal {
     private final AtomicInteger renewed = new AtomicInteger();
     private final AtomicInteger refused = new AtomicInteger();
 
-    ArchiveRenewal(TallyClient client) {
+    ArchiveRenewal(TallyClient client, Duration patience) {
         this.client = client;
+        this.patience = patience;
         roster = client.roster();
         keys = RosterProof.of(roster, GroupTree.ROOT);
         anchors = client.auditor().anchors(new AuditReport());
@@ -181,12 +186,31 @@ final class ArchiveRenewal {
                 }
             };
             AtomicFile.write(file, copy, AtomicFile.FOR_ALL);
+        } else if (verdict instanceof FileVerdict.OfPeriod of) {
+            AtomicFile.write(file, provenAgain(of.period()).encode(), AtomicFile.FOR_ALL);
         } else {
-            throw verdict instanceof FileVerdict.OfPeriod
-                    ? new InvalidProofException(
-                            "it rests on retired keys. Export the period again, if it is still kept")
-                    : new InvalidProofException("it rests on retired keys, and no log holds evidence");
+            throw new InvalidProofException("it rests on retired keys, and no log holds evidence");
         }
+    }
+
+    /** Takes nothing from the old proof but its claim. A node answers one question of an app about a topic's end at a time. */
+    private synchronized PeriodProof provenAgain(PeriodProof old) throws InterruptedException, InvalidProofException {
+        List<PeriodProof.Stretch> claimed = old.stretches();
+        PeriodProof fresh = client.provePeriod(
+                TopicArguments.latest(client, old.topic().name()),
+                old.sinceMillis(),
+                old.untilMillis(),
+                claimed.stream()
+                        .collect(Collectors.toMap(PeriodProof.Stretch::index, PeriodProof.Stretch::firstOffset)),
+                patience,
+                client.auditor());
+        // The topic may have grown since, by partitions that have nothing of the period.
+        InvalidProofException.check(
+                fresh.stretches().containsAll(claimed)
+                        && fresh.messageCount() == old.messageCount()
+                        && ProofFiles.check(fresh.encode(), roster).isConclusive(),
+                "it rests on retired keys, and the log does not show the same messages in that period. Export the period again");
+        return fresh;
     }
 
     private void stamp(List<Unstamped> files) throws InterruptedException {

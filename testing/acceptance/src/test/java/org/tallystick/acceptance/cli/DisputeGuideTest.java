@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +25,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.acceptance.web.SecondVerifier;
+import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.PeriodProof;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.config.KeyFile;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.proof.TopicEnds;
 import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
 
 /** Types the blocks of docs/guides/disputes.md in turn, on one exchange of four, with what can go wrong between them. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -171,14 +180,17 @@ class DisputeGuideTest {
     @Test
     @Order(6)
     void anArchiveThatWasAnchoredOnceOutlastsThreeChangesOfKeysAndItsMessages() throws Exception {
-        rig.shell("cp -r case neglected; cp -r case/secrets/*.export kept.export; cp -r sealed case")
+        rig.shell(
+                        "cp -r case neglected; cp -r case/secrets/*.export kept.export; cp -r case/secrets kept; cp -r sealed case")
                 .succeeded();
+        Files.write(folder.resolve("forged.period"), passedOffAsEmpty(folder.resolve("kept/whole.period"), 1, 2, 3));
         assertThat(type(4).out()).contains("Anchored 9 files in epoch 0");
         pass("propose retention customs.payments 1s");
         assertThat(rotate(1)).contains("a period NOT CONCLUSIVE").doesNotContain("Receipts");
         assertThat(rotate(2)).contains("before epoch 1 may then be NOT CONCLUSIVE", "tally anchor");
         rotate(3);
-        tally("anchor kept.export");
+        tally("anchor kept.export kept");
+        rig.tally("anchor forged.period").failedSaying("was left as it is", "does not show the same messages");
         pass("propose retention customs.secrets 1s");
         for (String topic : List.of("customs.payments --partition 3", "customs.secrets --partition 1")) {
             while (!rig.tally("receipt " + topic + " --offset 0 --out probe")
@@ -198,7 +210,7 @@ class DisputeGuideTest {
         assertThat(type(5).out())
                 .contains("Anchored 9 files in epoch 3", PAYMENT, "WHOLE  case/quarter")
                 .doesNotContain("NOT");
-        tally("verify kept.export --roster roster.json");
+        assertThat(tally("verify kept.export kept --roster roster.json").out()).contains("WHOLE  kept: 2 messages");
         tally("open case/sealed/customs.secrets-1-0.receipt --out opened.receipt");
         assertThat(tally("verify opened.receipt --roster roster.json").out()).contains("one secret");
         rig.tally("anchor neglected/receipts").failedSaying("was left as it is", "expired, or it is forged");
@@ -214,6 +226,29 @@ class DisputeGuideTest {
                                     .toList())
                     .succeeded();
         }
+    }
+
+    /** What thieves of those seats' founding keys could make of a true period. */
+    private byte[] passedOffAsEmpty(Path file, int... seats) throws IOException {
+        Roster roster = rig.files().roster();
+        PeriodProof real = ((FileVerdict.OfPeriod) ProofFiles.check(Files.readAllBytes(file), roster)).period();
+        int partitions = real.bounds().size();
+        var bounds = Collections.nCopies(partitions, new PeriodProof.Bounds(null, null, null));
+        Digest subject = PeriodProof.subjectOf(real.sinceMillis(), real.untilMillis(), bounds);
+        var nothing = new TopicEnds.Draft(
+                real.topic().firstPartition(), partitions, real.untilMillis(), Collections.nCopies(partitions, 0L));
+        List<TopicEnds> words = IntStream.of(seats)
+                .mapToObj(seat -> nothing.signedBy(
+                        roster, 0, seat, KeyFile.read(rig.files().keyFile(seat)).signing(), subject))
+                .toList();
+        return new PeriodProof(
+                        real.sinceMillis(),
+                        real.untilMillis(),
+                        real.keys(),
+                        real.placements(),
+                        List.of(new PeriodProof.GroupWord(null, words)),
+                        bounds)
+                .encode();
     }
 
     private void checkWithTheSecondVerifier(String period) throws Exception {
