@@ -58,6 +58,10 @@ final class ExchangeStatus {
                 .allMatch(group -> healthOf(group).isCertifyingWithin(millis));
     }
 
+    boolean hasAGroupSaidToBeWellUnseen() {
+        return byGroup.keySet().stream().anyMatch(group -> healthOf(group).isSaidToBeWellUnseen());
+    }
+
     boolean hasASyncOlderThan(long millis) {
         return byGroup.keySet().stream().anyMatch(group -> healthOf(group).hasASyncOlderThan(millis));
     }

@@ -191,15 +191,19 @@ final class StatusCommand implements Callable<Integer> {
         return !behind.isEmpty();
     }
 
-    /** While a publish or a sync is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. */
-    private static ExchangeStatus ask(TallyClient client) throws InterruptedException {
+    /**
+     * While a publish or a sync is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. So it does
+     * while a node hears a quorum that has not answered here.
+     */
+    private ExchangeStatus ask(TallyClient client) throws InterruptedException {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GroupHealth.HALTED_MILLIS);
         while (true) {
             List<MemberStatus> nodes = client.status(false).join();
             var exchange = new ExchangeStatus(client.roster(), nodes);
-            if (!exchange.allCertifyWithin(GroupHealth.HALTED_MILLIS)
-                    || (exchange.allCertifyWithin(LATE_MILLIS) && !exchange.hasASyncOlderThan(LATE_MILLIS))
-                    || System.nanoTime() - deadline >= 0) {
+            boolean isTooEarly = exchange.allCertifyWithin(GroupHealth.HALTED_MILLIS)
+                    ? !exchange.allCertifyWithin(LATE_MILLIS) || exchange.hasASyncOlderThan(LATE_MILLIS)
+                    : profile.onlyMember().isEmpty() && exchange.hasAGroupSaidToBeWellUnseen();
+            if (!isTooEarly || System.nanoTime() - deadline >= 0) {
                 return exchange;
             }
             Thread.sleep(LATE_MILLIS / 2);

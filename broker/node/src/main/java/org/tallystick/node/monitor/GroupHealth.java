@@ -42,11 +42,25 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         return areWell(group.quorum() + group.maxFaulty(), HALTED_MILLIS);
     }
 
+    /** True if the nodes that have not answered would make up the quorum. The fault may then lie with whoever asked. */
+    private boolean isUnknown() {
+        int unanswered = group.memberCount() - answers.size();
+        return !isCertifying() && countWell(group.quorum(), HALTED_MILLIS) + unanswered >= group.quorum();
+    }
+
+    /** True if too few have answered, and one of those says that it hears a quorum. It is worth asking again then. */
+    public boolean isSaidToBeWellUnseen() {
+        return isUnknown() && countWell(group.quorum(), HALTED_MILLIS) > 0;
+    }
+
     private boolean areWell(int members, long millis) {
-        long well = voters().stream()
+        return countWell(members, millis) >= members;
+    }
+
+    private long countWell(int members, long millis) {
+        return voters().stream()
                 .filter(node -> node.voters() >= members && node.longestWaitMillis() < millis)
                 .count();
-        return well >= members;
     }
 
     /**
@@ -79,6 +93,10 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         if (isCertifying()) {
             return count + (needsNoLiar() ? "" : " If some of them only say so, it takes a publish to show it.");
         }
+        if (isUnknown()) {
+            return "UNKNOWN. " + answers.size() + " of " + group.memberCount()
+                    + " nodes answer from here, and publishing needs " + group.quorum() + " that vote.";
+        }
         if (voters < group.quorum()) {
             return "HALTED. " + count;
         }
@@ -110,8 +128,9 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                     "Members that say that they have reported for a recovery, and wait for `tally recover enact`: "
                             + nodesWith("recovery.awaited") + ". See docs/guides/recovery.md.");
         }
-        if (answers.size() <= group.maxFaulty()) {
-            return Optional.of("Too few nodes answer to tell what is wrong. See to the other nodes.");
+        if (answers.size() <= group.maxFaulty() || isSaidToBeWellUnseen()) {
+            return Optional.of(
+                    "Too few nodes answer to tell what is wrong. See to the other nodes, and to the way from here to their client ports.");
         }
         long forgetful = answers.stream()
                 .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)

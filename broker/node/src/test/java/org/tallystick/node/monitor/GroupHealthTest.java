@@ -40,6 +40,26 @@ class GroupHealthTest {
     }
 
     @Test
+    void nodesThatDoNotAnswerAreNotTakenForHalted() {
+        for (int answers = 0; answers < 5; answers++) {
+            var health = new GroupHealth(group, Collections.nCopies(answers, WELL));
+
+            assertThat(health.isCertifying()).isFalse();
+            assertThat(health.describe()).startsWith("UNKNOWN. " + answers + " of 7 nodes answer");
+        }
+    }
+
+    @Test
+    void itTakesMoreThanTheLiarsToSayThatTheOthersAreGone() {
+        NodeStatus alone = node(0, 4, 0, Map.of());
+
+        assertThat(new GroupHealth(group, List.of(alone, alone, WELL, WELL)).describe())
+                .startsWith("UNKNOWN");
+        assertThat(new GroupHealth(group, List.of(alone, alone, alone, WELL)).describe())
+                .startsWith("HALTED. 4 of 7");
+    }
+
+    @Test
     void onlyForgottenVotesLeadToRecovery() {
         assertThat(TROUBLES)
                 .filteredOn(

@@ -294,7 +294,9 @@ public final class ClientEngine {
 
     public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         return statusByGroup
-                .computeIfAbsent(group, ignored -> new StatusQueries(trusted, routes.main(group)))
+                .computeIfAbsent(
+                        group,
+                        ignored -> new StatusQueries(scheduler, trusted, routes.main(group), statusByGroup.values()))
                 .ask(withViews);
     }
 

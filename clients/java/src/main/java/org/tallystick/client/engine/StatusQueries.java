@@ -1,11 +1,15 @@
 package org.tallystick.client.engine;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -15,15 +19,22 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Asks one group's nodes about themselves. A node takes one such question at a time, so calls that pile up share the next. */
 final class StatusQueries {
+    private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Route route;
+    private final Collection<StatusQueries> ofAllGroups;
     private final List<CompletableFuture<List<MemberStatus>>> awaitingNext = new ArrayList<>();
     private boolean wantsViews;
     private boolean isAsking;
+    private boolean awaitsFirstAnswer;
+    private long answeredAtMicros = Long.MIN_VALUE / 2;
 
-    StatusQueries(TrustedRoster trusted, Route route) {
+    /** @param ofAllGroups a view of the client's instances */
+    StatusQueries(Scheduler scheduler, TrustedRoster trusted, Route route, Collection<StatusQueries> ofAllGroups) {
+        this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;
+        this.ofAllGroups = ofAllGroups;
     }
 
     CompletableFuture<List<MemberStatus>> ask(boolean withViews) {
@@ -46,6 +57,16 @@ final class StatusQueries {
         return result;
     }
 
+    /**
+     * To ask a thousand nodes takes the client seconds of handshakes. A node that has a connection already answers at once, which says
+     * nothing of the rest of its group. So no group's time runs out before the others' does.
+     */
+    private boolean isAnotherGroupUnderWay() {
+        return ofAllGroups.stream()
+                .anyMatch(other -> other.route.group != route.group
+                        && (other.awaitsFirstAnswer || scheduler.now() - other.answeredAtMicros < SLOW_RETRY_MICROS));
+    }
+
     private void askNext() {
         if (isAsking || awaitingNext.isEmpty()) {
             return;
@@ -55,23 +76,27 @@ final class StatusQueries {
         awaitingNext.clear();
         wantsViews = false;
         isAsking = true;
+        awaitsFirstAnswer = true;
         var answers = new TreeMap<Integer, NodeStatus>();
-        QuorumQuery.run(
+        QuorumQuery.runInACrowd(
                 route,
                 id -> new ToNode.StatusQuery(id, withViews),
                 (member, answer) -> {
                     if (answer instanceof ToClient.Status status) {
                         answers.put(member, status.status());
+                        awaitsFirstAnswer = false;
+                        answeredAtMicros = scheduler.now();
                     }
                     return answers.containsKey(member);
                 },
-                route.members::size,
+                this::isAnotherGroupUnderWay,
                 count -> {
                     List<MemberStatus> all = route.members.all().stream()
                             .map(member -> new MemberStatus(
                                     route.group, member, trusted.memberName(member), answers.get(member)))
                             .toList();
                     isAsking = false;
+                    awaitsFirstAnswer = false;
                     askNext();
                     waiting.forEach(result -> result.complete(all));
                 });

@@ -53,6 +53,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -226,6 +227,21 @@ public final class ScriptedExchange {
 
     public App app(ClientOptions options) {
         return new App(log.newApp("app-" + apps.size()), options);
+    }
+
+    /** Its roster has a second group, for which the same nodes answer. */
+    public App appOfTwoGroups() {
+        Identity plain = log.newApp("app-" + apps.size());
+        var random = new SplittableRandom(200);
+        Group first = log.roster.group(0);
+        var second = new Group(first.nodes().stream()
+                .map(node -> new NodeEntry(
+                        PrivateKeys.generate(random).publicKeys(), node.peerAddress(), node.clientAddress()))
+                .toList());
+        latestRoster =
+                new Roster(log.roster.exchange(), log.roster.name(), log.roster.members(), List.of(first, second));
+        return new App(
+                new Identity(latestRoster, plain.credential(), plain.keys(), plain.keyring()), ClientOptions.DEFAULT);
     }
 
     public App appWithMirrors(int count) {

@@ -29,6 +29,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
@@ -52,6 +53,7 @@ public final class ScriptedNode {
     public Filter<ToNode> hears = message -> message;
     public Filter<ToClient> says = message -> message;
     public Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
+    public @Nullable NodeStatus status;
     public boolean isDown;
 
     /** As behind a firewall, which its peers get through. */
@@ -295,6 +297,8 @@ public final class ScriptedNode {
                                 .toList()));
             } else if (request instanceof ToNode.KeyRequest query) {
                 say(answerWithSecret(query.credential().app(), query));
+            } else if (request instanceof ToNode.StatusQuery query && status != null) {
+                say(new ToClient.Status(query.id(), status));
             } else if (request instanceof ToNode.ClockQuery query) {
                 say(new ToClient.ClockReading(query.id(), exchange.wallMillis() + clockErrorMillis));
             } else if (request instanceof ToNode.Watch watch) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -53,6 +54,7 @@ public final class QuorumQuery {
     /** The members that have yet to answer, or to fail, for the first time. */
     private final Set<Integer> outstanding = new HashSet<>();
 
+    private BooleanSupplier isInACrowd = () -> false;
     private int knownMask;
     private boolean isDone;
 
@@ -104,6 +106,22 @@ public final class QuorumQuery {
             IntPredicate isEnough,
             IntConsumer whenDone) {
         ask(route, route.members::all, question, check, isEnough, false, whenDone);
+    }
+
+    /**
+     * Waits for every member.
+     *
+     * @param isInACrowd while it holds, a late answer may be the client's own doing, so the time does not run out
+     */
+    public static void runInACrowd(
+            Route route,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            BooleanSupplier isInACrowd,
+            IntConsumer whenDone) {
+        var query = new QuorumQuery(route, whenDone);
+        query.isInACrowd = isInACrowd;
+        query.askEach(route, route.members::all, question, check, answers -> answers >= route.members.size(), false);
     }
 
     /** Goes on from an earlier question to all members, and asks only those whose answers are still missing. */
@@ -313,6 +331,8 @@ public final class QuorumQuery {
                 .count();
         if (keptBack > 0 && answers() + keptBack >= members.quorum()) {
             timeout.setIn(SLOW_RETRY_MICROS);
+        } else if (isInACrowd.getAsBoolean()) {
+            timeout.setIn(QUIET_MICROS);
         } else {
             finish();
         }
