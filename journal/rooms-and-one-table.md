@@ -33,8 +33,21 @@ That is more code that exists only for old programs, and no rule would be simple
 The disguise had hidden a bug. A note's number was stored as a count of saves, and after a change of the app's keys such a count is cut down to the microseconds of the date. A Kafka offset from the seventh recovery on is larger than that.
 A running group without a commit would have been given a wrong, earlier place. Notes are no longer cut.
 
-## What was not done
+## A package for positions
 
-The client's positions are still half in its root package. `SavedPositions`, `GroupSubscriber` and `Register` are documented there, and the rest calls `TallyClient` through about a dozen hidden methods, which a move would make public.
+The client's root package had 6,619 lines, and about half of them kept positions and leases. They called `TallyClient` through a dozen hidden methods, and it called them, so a plain move would have made a cycle and those methods public.
+
+| Option | Why not |
+|---|---|
+| Move `SavedPositions`, `GroupSubscriber` and `Register` too | Applications import them from the root package. |
+| Make the hidden methods public | Applications would find them beside the documented ones, and the cycle would stay. |
+| **Three interfaces in `client.positions`, which the root package implements** | Chosen. `PositionsClient`, `PositionsReader` and `StoredValue` list all that the positions may ask. |
+
+Sixteen classes moved, and the body of `SavedPositions` became `PositionKeeper`. The root package now has 3,415 lines. The library grew by 416, nearly all of them those interfaces and their forwarding, so this too made nothing smaller.
+`Register` gained three public methods that only read. It now inherits `Version` and `FormerValue`, which no document names: `Register.Version` still compiles, but an import of it must name `StoredValue`.
+
+`tools/same-traces -- --gateway` gave the same traces for seeds 1 to 8, which is 1.1 million lines.
+
+## Traces that differ by chance
 
 A seed of the readers' simulation can have two traces in different processes. Seed 1 gave both on the same build. The likely cause is the order of the JDK's immutable maps, which was not confirmed.

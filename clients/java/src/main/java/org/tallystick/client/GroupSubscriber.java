@@ -22,6 +22,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupMembership;
 import org.tallystick.client.positions.PartitionLeases;
 
 /**
@@ -193,7 +194,7 @@ public final class GroupSubscriber implements AutoCloseable {
         subscriber.close();
         CompletableFuture<Void> left = membership.leave();
         if (client.mayBlock()) {
-            CloseWait.atMost(left, CloseWait.CLOSE_WAIT.plus(LOOK));
+            CloseWait.atMost(left, GroupMembership.LEAVE_WAIT.plus(LOOK));
         }
     }
 }

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +23,8 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.FormerKeys;
+import org.tallystick.client.positions.StoredValue;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
@@ -38,7 +39,7 @@ import org.tallystick.ledger.roster.Credential;
  * app can write it, reading it scans nothing, and a process that writes it fences the one that did before. It is lost if it
  * is not written for as long as the topic's retention.
  */
-public final class Register implements AutoCloseable {
+public final class Register implements StoredValue {
     /** Publisher instances from here on are chosen by names. */
     public static final int FIRST_INSTANCE = 1 << 30;
 
@@ -63,13 +64,6 @@ public final class Register implements AutoCloseable {
 
     /** Counts under way. After a loss, one can make the publisher follow another's write of the same number. */
     private final AtomicInteger counting = new AtomicInteger();
-
-    enum Kind {
-        OF_THE_KEYS,
-        BRIEF,
-        APP_WIDE,
-        BRIEF_AND_APP_WIDE
-    }
 
     Register(TallyClient client, String name, Kind kind) {
         this(client, client.app(), name, kind);
@@ -98,12 +92,6 @@ public final class Register implements AutoCloseable {
         return TopicCreationRules.registersOf(member);
     }
 
-    /** Where the client's own app keeps its registers. A guest has a topic to itself. */
-    static String topicOf(TallyClient client) {
-        return topicOf(TopicCreationRules.registerHolderOf(
-                client.roster().memberName(client.app().member()), client.app()));
-    }
-
     /** The same as {@link #topicOf(String)}, for {@link TallyClient#briefRegister}. */
     public static String briefTopicOf(String member) {
         return TopicCreationRules.briefRegistersOf(member);
@@ -112,11 +100,6 @@ public final class Register implements AutoCloseable {
     private CompletableFuture<Topic> createTopic() {
         return client.createTopic(TopicCreationRules.forRegisters(topic, member))
                 .thenApply(TopicCreation::topic);
-    }
-
-    static boolean isMissing(Throwable error) {
-        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-        return cause instanceof ClientException known && known.failure() == Failure.NO_SUCH_TOPIC;
     }
 
     private int partitionIn(Topic found) {
@@ -129,7 +112,8 @@ public final class Register implements AutoCloseable {
     }
 
     /** Like {@link #latest}, for a process that is not about to write. It creates no topic. */
-    CompletableFuture<Version> peek() {
+    @Override
+    public CompletableFuture<Version> peek() {
         return ifTopicExists(
                 partition -> lastWriteIn(partition).thenApply(last -> versionOf(last, this::versionOf)),
                 Version.withoutValue(0));
@@ -140,16 +124,17 @@ public final class Register implements AutoCloseable {
         return client.lastWriteOf(partition, id).thenCompose(last -> {
             List<Long> keys = last.message()
                     .filter(receipt -> !Arrays.equals(key, receipt.content().key()))
-                    .map(receipt -> FormerKeys.of(writerOf(receipt), client))
+                    .map(receipt -> FormerKeys.of(writerOf(receipt), client.forPositions))
                     .orElse(List.of());
-            return FormerKeys.revokedAmong(Set.copyOf(keys), id.app(), client)
+            return FormerKeys.revokedAmong(Set.copyOf(keys), id.app(), client.forPositions)
                     .thenApply(
                             revoked -> revoked.isEmpty() ? last : new LastWrite(last.nextSequence(), Optional.empty()));
         });
     }
 
     /** Like {@link #countWrites}, but it creates no topic, and costs a {@link #replace} that follows nothing. */
-    CompletableFuture<Long> peekAtWrites() {
+    @Override
+    public CompletableFuture<Long> peekAtWrites() {
         return ifTopicExists(partition -> client.nextSequenceOf(partition, id), 0L);
     }
 
@@ -157,12 +142,13 @@ public final class Register implements AutoCloseable {
             Function<TopicPartition, CompletableFuture<T>> question, T otherwise) {
         return client.knownTopic(topic)
                 .thenCompose(found -> question.apply(new TopicPartition(topic, partitionIn(found))))
-                .exceptionallyCompose(error -> isMissing(error)
+                .exceptionallyCompose(error -> StoredValue.isMissing(error)
                         ? CompletableFuture.completedFuture(otherwise)
                         : CompletableFuture.failedFuture(error));
     }
 
-    String topic() {
+    @Override
+    public String topic() {
         return topic;
     }
 
@@ -192,7 +178,7 @@ public final class Register implements AutoCloseable {
     private CompletableFuture<Topic> foundOrCreated() {
         return client.knownTopic(topic)
                 .exceptionallyCompose(
-                        error -> isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error));
+                        error -> StoredValue.isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error));
     }
 
     private byte @Nullable [] valueOf(Receipt receipt) {
@@ -207,6 +193,7 @@ public final class Register implements AutoCloseable {
     }
 
     /** Completes once this value, or a later one, is certified. Values that pile up behind a write are skipped. */
+    @Override
     public CompletableFuture<Void> write(byte[] value) {
         byte[] copy = value.clone();
         var written = new CompletableFuture<Void>();
@@ -256,42 +243,13 @@ public final class Register implements AutoCloseable {
         return piledUp;
     }
 
-    /**
-     * What a register held after some write, for processes that take turns by {@link #replace}.
-     *
-     * @param writes how many writes it has had
-     * @param offset where {@link #valueAt} finds the value again
-     * @param timeMillis the certified time of the write that holds the value
-     * @param recovery the last that its group had had by that write
-     * @param value null if it has never been written, or has expired
-     * @param writer the credential under which the value was written, if there is a value
-     */
-    public record Version(
-            long writes,
-            long offset,
-            long timeMillis,
-            long recovery,
-            byte @Nullable [] value,
-            @Nullable Credential writer) {
-        /** One whose writer is not known. */
-        public Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value) {
-            this(writes, offset, timeMillis, recovery, value, null);
-        }
-
-        static Version withoutValue(long writes) {
-            return new Version(writes, -1, 0, 0, null);
-        }
-    }
-
-    /** A write of format level 1, where each pair of keys had registers of its own. */
-    public record FormerValue(AppId writer, long timeMillis, byte[] bytes) {}
-
     /** The last under this name and any of the app's keys, for an app-wide register that has never been written to go on from. */
     public CompletableFuture<Optional<FormerValue>> formerValue() {
-        return client.firstLevelRegisters.lastValueOf(name);
+        return client.forPositions.history().lastValueOf(name);
     }
 
     /** As a quorum can prove it. It creates the topic if there is none. */
+    @Override
     public CompletableFuture<Version> latest() {
         return latest(countWrites(), () -> partition().thenCompose(this::lastWriteIn), this::versionOf)
                 .thenApply(this::follow);
@@ -336,6 +294,7 @@ public final class Register implements AutoCloseable {
      * Writes only if no other write has followed {@code expected}. Otherwise it fails, even if that write had the same value.
      * After a failure, {@link #close} the register before the next try.
      */
+    @Override
     public CompletableFuture<Version> replace(Version expected, byte[] value) {
         // Without the mark, another writer's message with the same value would pass for this one.
         var marked = new Content(
@@ -369,6 +328,7 @@ public final class Register implements AutoCloseable {
     }
 
     /** The value of an earlier version. Empty if it has expired. */
+    @Override
     public CompletableFuture<Optional<byte[]>> valueAt(long offset) {
         return partition()
                 .thenCompose(partition -> client.receiptOfLogged(partition, offset))
@@ -376,6 +336,7 @@ public final class Register implements AutoCloseable {
     }
 
     /** The group of nodes that holds it. */
+    @Override
     public CompletableFuture<Integer> group() {
         return foundOrCreated().thenApply(found -> found.groupOf(partitionIn(found)));
     }

@@ -21,6 +21,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.LoneLease;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /** Reads verified messages from any number of partitions. Thread-safe, but poll from one thread to keep the order. */

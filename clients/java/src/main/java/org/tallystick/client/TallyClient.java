@@ -41,6 +41,9 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.client.offline.ProvenMessage;
+import org.tallystick.client.positions.GroupMembership;
+import org.tallystick.client.positions.LagSurvey;
+import org.tallystick.client.positions.PositionsClient;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.RosterMemory;
@@ -75,9 +78,7 @@ public final class TallyClient implements AutoCloseable {
     /** Its publishers and subscribers, to be told when it closes. */
     private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
 
-    final FirstLevelRegisters firstLevelRegisters = new FirstLevelRegisters(this, false);
-    final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this, firstLevelRegisters);
-    final RecoveredRegisters recoveredRegisters = new RecoveredRegisters(this);
+    final PositionsClient forPositions = new ClientForPositions(this);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -330,12 +331,12 @@ public final class TallyClient implements AutoCloseable {
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. It does not resume from what a revoked key may have moved. Other warnings are logged. */
     public SavedPositions savedPositions(String group) {
-        return new SavedPositions(this, group, null, null);
+        return new SavedPositions(this, group, null);
     }
 
     /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */
     public SavedPositions savedPositions(String group, Consumer<PositionWarning> onWarning) {
-        return new SavedPositions(this, group, onWarning, null);
+        return new SavedPositions(this, group, onWarning);
     }
 
     /**
@@ -357,7 +358,7 @@ public final class TallyClient implements AutoCloseable {
         if (otherwise instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition, so a group cannot start there");
         }
-        return new GroupSubscriber(this, GroupMembership.begin(this, group, topic, otherwise, onWarning));
+        return new GroupSubscriber(this, GroupMembership.begin(forPositions, group, topic, otherwise, onWarning));
     }
 
     /**
@@ -374,7 +375,7 @@ public final class TallyClient implements AutoCloseable {
         if (clock.possiblyStale()) {
             throw LagSurvey.unavailable();
         }
-        return new LagSurvey(this).since(clock.value().millis() - usedWithin.toMillis());
+        return new LagSurvey(forPositions).since(clock.value().millis() - usedWithin.toMillis());
     }
 
     AppId app() {

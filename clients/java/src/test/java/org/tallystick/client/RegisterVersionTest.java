@@ -6,9 +6,9 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.tallystick.client.Register.Version;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A version with the true count of writes lets {@link Register#replace} succeed, so it must come with the value. */

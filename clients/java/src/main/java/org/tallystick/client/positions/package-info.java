@@ -1,5 +1,5 @@
 /**
- * What readers and Kafka's groups store of their positions and leases, and the rules for reading and changing that. Nothing here does I/O or
- * calls the client, and none of it is for applications.
+ * How readers and Kafka's groups keep their positions and leases: what is stored, the rules for it, and the work of reading and writing it.
+ * It reaches the exchange only through {@link org.tallystick.client.positions.PositionsClient}. None of it is for applications.
  */
 package org.tallystick.client.positions;

@@ -13,12 +13,14 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.KafkaNumbers;
 import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.PositionsClient;
 import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -74,6 +76,10 @@ public final class GatewayApp {
 
     public TallyClient client() {
         return client;
+    }
+
+    public PositionsClient forPositions() {
+        return ClientForPositions.of(client);
     }
 
     public String name() {

@@ -2,7 +2,7 @@ package org.tallystick.gateway.claim;
 
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;

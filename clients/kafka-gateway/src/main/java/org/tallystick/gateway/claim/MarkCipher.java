@@ -3,7 +3,7 @@ package org.tallystick.gateway.claim;
 import com.google.crypto.tink.Aead;
 import com.google.crypto.tink.subtle.AesGcmJce;
 import java.security.GeneralSecurityException;
-import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.StoredValue.Version;
 
 /** Encrypts what the {@link Marks} write. They hold hashes of plain records, with which a rival could test guesses at encrypted ones. */
 final class MarkCipher {

@@ -9,7 +9,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
-import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.MarkWrites.Mark;
 import org.tallystick.gateway.wire.Futures;

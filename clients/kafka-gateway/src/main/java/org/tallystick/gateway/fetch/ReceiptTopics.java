@@ -8,12 +8,12 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.LagMeter;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.KafkaOffsets;
 import org.tallystick.client.model.KafkaSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.LagMeter;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.app.VerifiedHeaders;
 

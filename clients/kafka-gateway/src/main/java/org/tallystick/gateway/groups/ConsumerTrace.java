@@ -1,7 +1,7 @@
 package org.tallystick.gateway.groups;
 
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.KafkaLease;
+import org.tallystick.client.positions.KafkaLease;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;

@@ -17,7 +17,6 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.client.GroupPositions;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.KafkaOffsets;
@@ -25,6 +24,7 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.ResumeRules;
 import org.tallystick.client.positions.ResumeRules.Cause;
 import org.tallystick.client.positions.ResumeRules.Verdict;
@@ -138,7 +138,7 @@ final class DoubtedOffsets {
             Collection<TopicPartition> warnedOf,
             long origin) {
         return positions
-                .warningsAbout(warnedOf, app.client())
+                .warningsAbout(warnedOf, app.forPositions())
                 .thenCompose(warnings -> {
                     warnings.forEach(warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
                     expired = GroupPositions.partitionsIn(warnings, Reason.EXPIRED);
@@ -228,9 +228,9 @@ final class DoubtedOffsets {
         }
         unbegun.add(asked);
         if (isOlderThanALoss == null) {
-            isOlderThanALoss = GroupPositions.mayBeLostInARecovery(app.client())
+            isOlderThanALoss = GroupPositions.mayBeLostInARecovery(app.forPositions())
                     .thenCompose(mayBeLost -> mayBeLost
-                            ? GroupPositions.recoveriesOfRegisters(app.client())
+                            ? GroupPositions.recoveriesOfRegisters(app.forPositions())
                                     .thenApply(present -> Optional.of(origin < present))
                             : CompletableFuture.completedFuture(Optional.empty()));
         }

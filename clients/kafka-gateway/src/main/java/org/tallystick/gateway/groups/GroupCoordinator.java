@@ -56,11 +56,11 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.tallystick.client.GroupPositions;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CopyNotes;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.gateway.admin.AuthorizedOperations;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.app.LastRecoveries;
@@ -368,7 +368,7 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(null);
         }
         if (recoveries.isDone()) {
-            recoveries = GroupPositions.recoveriesOfRegisters(app.client())
+            recoveries = GroupPositions.recoveriesOfRegisters(app.forPositions())
                     .exceptionally(_ -> 0L)
                     .completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
         }

@@ -14,9 +14,9 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.KafkaLease;
-import org.tallystick.client.KafkaLease.Reading;
-import org.tallystick.client.Register.Version;
+import org.tallystick.client.positions.KafkaLease;
+import org.tallystick.client.positions.KafkaLease.Reading;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
@@ -63,7 +63,7 @@ final class HeldTopics {
         this.claim = claim;
         this.thread = thread;
         this.onLost = onLost;
-        this.lease = new KafkaLease(app.client());
+        this.lease = new KafkaLease(app.forPositions());
         this.natives = new NativeLeases(app.name(), lease, thread);
     }
 

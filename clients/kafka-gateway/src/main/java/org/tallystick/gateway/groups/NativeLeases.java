@@ -9,9 +9,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.client.KafkaLease;
-import org.tallystick.client.KafkaLease.Reading;
-import org.tallystick.client.KafkaLease.Renewal;
+import org.tallystick.client.positions.KafkaLease;
+import org.tallystick.client.positions.KafkaLease.Reading;
+import org.tallystick.client.positions.KafkaLease.Renewal;
 import org.tallystick.gateway.wire.Futures;
 
 /** Watches the leases of the native readers that keep Kafka's consumers waiting, and drops those that lapse. Only the coordinator's thread calls it. */

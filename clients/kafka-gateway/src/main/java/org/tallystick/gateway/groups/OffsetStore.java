@@ -19,16 +19,16 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.tallystick.client.GroupPositions;
-import org.tallystick.client.LagMeter;
-import org.tallystick.client.PositionStore;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
 import org.tallystick.client.positions.CopyNotes;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.LagMeter;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
@@ -78,7 +78,7 @@ final class OffsetStore {
         return tableOf(group)
                 .readKept()
                 .thenCombine(
-                        PositionStore.ofReader(app.client(), group).read(),
+                        PositionStore.ofReader(app.forPositions(), group).read(),
                         (committed, saved) -> new GroupPositions(group, committed, saved))
                 .thenCompose(found -> found.withFreshCommits(tableOf(group)::readLogged));
     }
@@ -243,7 +243,7 @@ final class OffsetStore {
 
     /** By group, how many records lie beyond its committed offsets. A group is left out if that is not known of all its partitions. */
     CompletableFuture<Map<String, Long>> lags(int mostGroups) {
-        var meter = new LagMeter(app.client(), deleted::unlessDeleted);
+        var meter = new LagMeter(app.forPositions(), deleted::unlessDeleted);
         var lags = new ConcurrentHashMap<String, Long>();
         return names(GroupTable::groupsWithALag)
                 .thenComposeAsync(

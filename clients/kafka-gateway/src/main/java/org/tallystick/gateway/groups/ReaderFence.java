@@ -10,14 +10,15 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
-import org.tallystick.client.GroupPositions;
-import org.tallystick.client.PositionStore;
-import org.tallystick.client.PositionStore.StoredTable;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
+import org.tallystick.client.positions.PositionStore.StoredTable;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps a group's native reader, which saves in another register, from undoing one commit unawares. */
@@ -30,7 +31,7 @@ final class ReaderFence {
 
     ReaderFence(TallyClient client, String group, TableWriter table) {
         this.group = group;
-        this.reader = PositionStore.ofReader(client, group);
+        this.reader = PositionStore.ofReader(ClientForPositions.of(client), group);
         this.table = table;
         this.committed = table.held();
         this.saved = reader.readPositions().thenCombine(committed, (its, _) -> its);

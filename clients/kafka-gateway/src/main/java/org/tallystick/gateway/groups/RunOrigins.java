@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /**
  * Tells a group that has run through a recovery of the app's registers, and may have lost its offsets, from one that has begun since.
  * The table looks the same for both. So each member ID ends in the run's origin, which is the {@link
- * org.tallystick.client.GroupPositions#recoveriesOfRegisters recoveries} that there had been when the run began. Only the coordinator's thread calls it.
+ * org.tallystick.client.positions.GroupPositions#recoveriesOfRegisters recoveries} that there had been when the run began. Only the coordinator's thread calls it.
  */
 final class RunOrigins {
     /** Of a group that does not run. */

@@ -17,16 +17,16 @@ import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.client.GroupPositions;
-import org.tallystick.client.PositionStore;
-import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.CommitFacts;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
+import org.tallystick.client.positions.PositionStore.StoredTable;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.app.GatewayApp;
 import org.tallystick.gateway.claim.ServingClaim;
@@ -77,7 +77,7 @@ final class TableWriter {
 
     TableWriter(GatewayApp app, int index, ServingClaim claim, Executor thread) {
         this.app = app.name();
-        this.store = PositionStore.ofKafkaGroups(app.client(), index);
+        this.store = PositionStore.ofKafkaGroups(app.forPositions(), index);
         this.claim = claim;
         this.thread = thread;
     }

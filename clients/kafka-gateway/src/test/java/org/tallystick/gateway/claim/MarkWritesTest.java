@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.gateway.claim.MarkWrites.Mark;
 import org.tallystick.ledger.log.Limits;
 

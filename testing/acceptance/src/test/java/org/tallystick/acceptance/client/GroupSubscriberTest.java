@@ -24,10 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.client.GroupPositions;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.GroupSubscriber;
-import org.tallystick.client.KafkaLease;
-import org.tallystick.client.PositionStore;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
@@ -43,7 +41,10 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.KafkaLease;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.AppSet;
@@ -276,7 +277,8 @@ class GroupSubscriberTest {
         try (TallyClient app = TallyClient.connect(exchange.folder().issue(1, "refunder"), ClientOptions.DEFAULT);
                 TallyClient operator =
                         TallyClient.connect(exchange.folder().issue(1, "operator"), ClientOptions.DEFAULT);
-                PositionStore commits = PositionStore.ofKafkaGroups(app, GroupTable.indexOf("kafka"))) {
+                PositionStore commits =
+                        PositionStore.ofKafkaGroups(ClientForPositions.of(app), GroupTable.indexOf("kafka"))) {
             assertThat(operator.lags(Duration.ofHours(1))).isEmpty();
             app.createTopic("refunds", 1).join();
             try (Publisher refunds = app.newPublisher(PublisherOptions.DEFAULT)) {
@@ -426,7 +428,7 @@ class GroupSubscriberTest {
         try (var client = connectWithRegisters();
                 var lone = client.newSubscriber();
                 var saved = client.savedPositions("desk");
-                var gateways = new KafkaLease(client)) {
+                var gateways = new KafkaLease(ClientForPositions.of(client))) {
             saved.resume(lone, topic, Start.end()).join();
             while (gateways.nativeLeaseOn("desk", name).join().isEmpty()) {
                 lone.poll(Duration.ofMillis(100));

@@ -28,10 +28,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.ClientRuntime;
-import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupSubscriber;
-import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
@@ -49,7 +48,9 @@ import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -337,8 +338,8 @@ class LastingPositionsTest {
     }
 
     private static void commitAsAGateway(TallyClient client, Map<TopicPartition, Optional<Bookmark>> changes) {
-        try (var store = PositionStore.ofKafkaGroups(client, GroupTable.indexOf("billing"));
-                var reader = PositionStore.ofReader(client, "billing")) {
+        try (var store = PositionStore.ofKafkaGroups(ClientForPositions.of(client), GroupTable.indexOf("billing"));
+                var reader = PositionStore.ofReader(ClientForPositions.of(client), "billing")) {
             GroupTable saved = reader.readPositions().join();
             store.takeOver(last -> new GroupPositions("billing", last.table(), saved)
                             .afterCommit(changes, last.timeMillis())

@@ -14,9 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.ClientRuntime;
-import org.tallystick.client.GroupPositions;
-import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -25,7 +24,9 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.node.local.LocalExchange;
 
@@ -68,9 +69,10 @@ class ManyAppsWithGroupsTest {
         try (TallyClient client = runtime.connect(exchange.folder().issue(0, "app-" + app), ClientOptions.DEFAULT)) {
             Register claim = client.appWideRegister("gateway");
             claim.replace(claim.latest().join(), new byte[1]).join();
-            GroupTable saved =
-                    PositionStore.ofReader(client, "billing").readPositions().join();
-            PositionStore.ofKafkaGroups(client, GroupTable.indexOf("billing"))
+            GroupTable saved = PositionStore.ofReader(ClientForPositions.of(client), "billing")
+                    .readPositions()
+                    .join();
+            PositionStore.ofKafkaGroups(ClientForPositions.of(client), GroupTable.indexOf("billing"))
                     .takeOver(last -> {
                         var positions = new GroupPositions("billing", last.table(), saved);
                         assertThat(positions.bookmarks().byPartition().get(ORDERS))

@@ -23,8 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.client.GroupPositions;
-import org.tallystick.client.PositionStore;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
@@ -38,7 +37,9 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.governance.Topic;
@@ -283,9 +284,11 @@ class SavedPositionsTest {
     }
 
     private static void commitAsAGateway(TallyClient client, String group, UnaryOperator<Bookmarks> change) {
-        try (PositionStore store = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(group))) {
-            GroupTable saved =
-                    PositionStore.ofReader(client, group).readPositions().join();
+        try (PositionStore store =
+                PositionStore.ofKafkaGroups(ClientForPositions.of(client), GroupTable.indexOf(group))) {
+            GroupTable saved = PositionStore.ofReader(ClientForPositions.of(client), group)
+                    .readPositions()
+                    .join();
             store.takeOver(last -> {
                         var positions = new GroupPositions(group, last.table(), saved);
                         var changes = new HashMap<TopicPartition, Optional<Bookmark>>();

@@ -38,8 +38,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.ClientForPositions;
 import org.tallystick.client.ClientRuntime;
-import org.tallystick.client.PositionStore;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -49,6 +49,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
@@ -570,7 +571,7 @@ class ResumedOffsetsTest {
                 TableNote.ofTopicRead(GROUP, ORDERS.topic()).orElseThrow(), 1,
                 TableNote.ofRunFromARecord(GROUP, ORDERS.topic()), 1,
                 TableNote.ofStartsAtARecord(GROUP, ORDERS.topic()), 1);
-        try (var table = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(GROUP))) {
+        try (var table = PositionStore.ofKafkaGroups(ClientForPositions.of(client), GroupTable.indexOf(GROUP))) {
             table.takeOver(last -> last.table().withNotes(notes, 1, true)).join();
         }
 
@@ -701,7 +702,7 @@ class ResumedOffsetsTest {
         Map<TableNote, Integer> questions = IntStream.range(0, 3000)
                 .boxed()
                 .collect(Collectors.toMap(number -> TableNote.ofFirstStart(GROUP, "topic-" + number), _ -> 1));
-        try (var table = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(GROUP))) {
+        try (var table = PositionStore.ofKafkaGroups(ClientForPositions.of(client), GroupTable.indexOf(GROUP))) {
             table.takeOver(last -> last.table().withNotes(questions, 1, true)).join();
         }
         try (var _ = gatewayOf(profile);

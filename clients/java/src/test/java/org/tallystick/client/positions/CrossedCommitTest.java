@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.GroupTable;
 
 /** A subscriber reads the gateway's table first and its group's own later, so a commit and a peer's save can come in between. */
 class CrossedCommitTest {

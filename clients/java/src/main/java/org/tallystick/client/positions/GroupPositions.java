@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +18,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.KafkaOffsets;
@@ -26,10 +25,7 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.FirstLevelChoice;
-import org.tallystick.client.positions.GroupTable;
-import org.tallystick.client.positions.TableNote;
+import org.tallystick.client.positions.PositionStore.StoredTable;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -373,13 +369,13 @@ public final class GroupPositions {
     }
 
     /** Whether a recovery may lately have lost positions that the client's app had saved or committed. */
-    public static CompletableFuture<Boolean> mayBeLostInARecovery(TallyClient client) {
-        return client.recoveredRegisters.mayHaveLostWrites();
+    public static CompletableFuture<Boolean> mayBeLostInARecovery(PositionsClient client) {
+        return client.history().recoveries.mayHaveLostWrites();
     }
 
     /** A number that rises with each recovery which may have lost such positions. It is 0 before the first. */
-    public static CompletableFuture<Long> recoveriesOfRegisters(TallyClient client) {
-        return client.recoveredRegisters.count();
+    public static CompletableFuture<Long> recoveriesOfRegisters(PositionsClient client) {
+        return client.history().recoveries.count();
     }
 
     /** Unlike a loss in the gateway's table, that is certainly this group's. */
@@ -400,7 +396,7 @@ public final class GroupPositions {
 
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */
     public CompletableFuture<List<PositionWarning>> warningsAbout(
-            Collection<TopicPartition> partitions, TallyClient client) {
+            Collection<TopicPartition> partitions, PositionsClient client) {
         Set<Long> keys = partitions.stream()
                 .flatMap(partition -> formerKeysOf(partition).stream())
                 .collect(Collectors.toSet());

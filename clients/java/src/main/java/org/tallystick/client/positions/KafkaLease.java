@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.tallystick.client.Register.Version;
-import org.tallystick.client.positions.GroupAssignment;
-import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -42,16 +40,16 @@ public final class KafkaLease implements AutoCloseable {
     /** The last renewal of native readers' leases. If that is seen unchanged for longer than it lasts, none of them reads. */
     public record Renewal(Version version, Duration lasts) {}
 
-    private final TallyClient client;
-    private final Register beats;
+    private final PositionsClient client;
+    private final StoredValue beats;
 
     /** Its values are those of {@link #encode}. */
-    public final Register list;
+    public final StoredValue list;
 
-    public KafkaLease(TallyClient client) {
+    public KafkaLease(PositionsClient client) {
         this.client = client;
-        this.list = client.appWideRegister("subscribers/kafka");
-        this.beats = new Register(client, "subscribers/kafka", Register.Kind.BRIEF_AND_APP_WIDE);
+        this.list = client.register(client.app(), "subscribers/kafka", StoredValue.Kind.APP_WIDE);
+        this.beats = client.register(client.app(), "subscribers/kafka", StoredValue.Kind.BRIEF_AND_APP_WIDE);
     }
 
     public static long hashOf(String name) {
@@ -107,7 +105,7 @@ public final class KafkaLease implements AutoCloseable {
 
     /** Drops the native readers' leases, and fails if they have been renewed since. */
     public CompletableFuture<?> dropLapsed(String group, String topic, Renewal last) {
-        Register register = GroupMembership.registerOf(client, group, topic);
+        StoredValue register = GroupMembership.registerOf(client, group, topic);
         return register.replace(last.version, GroupAssignment.EMPTY.encode())
                 .whenComplete((done, error) -> register.close());
     }

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.time.Duration;
 import java.util.Objects;
@@ -6,11 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.KafkaWatch.RivalSeen;
-import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.positions.GroupAssignment;
-import org.tallystick.client.positions.PartitionLeases;
+import org.tallystick.client.positions.KafkaWatch.RivalSeen;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /**
@@ -19,8 +17,8 @@ import org.tallystick.ledger.governance.TopicLayout;
  *
  * <p>Its subscriber hands nothing of the topic over while the lease has lapsed, since another kind may have begun by then.
  */
-final class LoneLease {
-    private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
+public final class LoneLease {
+    private static final System.Logger LOG = System.getLogger(PositionKeeper.LOGGER);
 
     private static final Duration LENGTH = Duration.ofSeconds(20);
 
@@ -35,8 +33,8 @@ final class LoneLease {
     private final String topic;
     private final KafkaWatch kafkas;
     private final int partitionCount;
-    private final Subscriber subscriber;
-    private final Register register;
+    private final PositionsReader subscriber;
+    private final StoredValue register;
 
     /** Turns follow each other, and only they use the next three fields. */
     private CompletableFuture<?> turn = CompletableFuture.completedFuture(null);
@@ -60,7 +58,7 @@ final class LoneLease {
         }
     }
 
-    LoneLease(TallyClient client, String group, TopicLayout topic, Subscriber subscriber) {
+    LoneLease(PositionsClient client, String group, TopicLayout topic, PositionsReader subscriber) {
         this.group = group;
         this.topic = topic.name();
         this.kafkas = new KafkaWatch(client, group, topic.name());
@@ -87,15 +85,15 @@ final class LoneLease {
         return inTurn(kafkas::awaitAbsence);
     }
 
-    boolean isFor(String name) {
+    public boolean isFor(String name) {
         return topic.equals(name);
     }
 
-    String topic() {
+    public String topic() {
         return topic;
     }
 
-    boolean isValid() {
+    public boolean isValid() {
         Moment last = renewedAt;
         return last != null && last.isWithinALease();
     }

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,7 +14,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.GroupPositions.Starts;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -22,16 +21,14 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.CopyNotes;
-import org.tallystick.client.positions.ResumeRules;
+import org.tallystick.client.positions.GroupPositions.Starts;
 import org.tallystick.client.positions.ResumeRules.Cause;
 import org.tallystick.client.positions.ResumeRules.Verdict;
 import org.tallystick.ledger.governance.TopicLayout;
 
 /** Finds the facts for a native reader's {@link ResumeRules}, tells its application what is in doubt, and locates its starts. It writes nothing. */
 final class StartFinder {
-    private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
+    private static final System.Logger LOG = System.getLogger(PositionKeeper.LOGGER);
     private static final String START_EARLIER = " So nothing was read. Start at the earliest"
             + " message or at a time: for `tally subscribe`, with --from-beginning or --since.";
     private static final String SAVE_OR_LISTEN =
@@ -42,12 +39,12 @@ final class StartFinder {
             TopicPartition partition,
             @Nullable Bookmark bookmark) {}
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final @Nullable Consumer<PositionWarning> onWarning;
     private final Set<Doubt> reported = ConcurrentHashMap.newKeySet();
 
     /** @param onWarning null if the application does not listen */
-    StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
+    StartFinder(PositionsClient client, @Nullable Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.onWarning = onWarning;
     }
@@ -265,7 +262,7 @@ final class StartFinder {
                     .thenApply(found -> bookmarks);
         }
         // The application's own subscriber must get nothing yet, since another process may store an earlier start.
-        Subscriber probe = client.newSubscriber();
+        PositionsReader probe = client.newSubscriber();
         probe.pauseAll();
         return forAll(partitions, partition -> probe.seek(partition, start))
                 .thenCompose(sought -> probe.starts())

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,12 +12,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tallystick.client.FirstLevelRegisters.LastValue;
-import org.tallystick.client.FirstLevelRegisters.RegisterOfKeys;
 import org.tallystick.client.model.Bookmarks;
-import org.tallystick.client.positions.FirstLevelChoice;
 import org.tallystick.client.positions.FirstLevelChoice.OfKey;
-import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.FirstLevelRegisters.LastValue;
+import org.tallystick.client.positions.FirstLevelRegisters.RegisterOfKeys;
 import org.tallystick.client.positions.GroupTable.Row;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
@@ -40,11 +38,11 @@ final class FirstLevelPositions {
     /** @param registers the names of those that have a value under any key */
     private record Inherited(Map<String, Row> byGroup, Set<String> kafkaGroups, Set<String> registers) {}
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final FirstLevelRegisters registers;
     private final Map<AppId, CompletableFuture<Inherited>> inherited = new HashMap<>();
 
-    FirstLevelPositions(TallyClient client, FirstLevelRegisters registers) {
+    FirstLevelPositions(PositionsClient client, FirstLevelRegisters registers) {
         this.client = client;
         this.registers = registers;
     }

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -26,7 +26,6 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 
@@ -34,7 +33,7 @@ import org.tallystick.ledger.roster.AppId;
  * Finds the groups of all of a member's apps, and how far behind each is. Nothing lists them, so it takes their names from the recent
  * writes to the member's registers. Their positions are then read as the groups themselves would, from a quorum.
  */
-final class LagSurvey {
+public final class LagSurvey {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** More would only wait behind each other at the members, until those seemed not to answer. */
@@ -44,20 +43,20 @@ final class LagSurvey {
         static final Comparator<Name> ORDER = Comparator.comparing(Name::app).thenComparing(Name::name);
     }
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final Map<String, AppId> apps = new HashMap<>();
     private final Map<Name, CompletableFuture<GroupTable>> tablesByRegister = new HashMap<>();
     private final FirstLevelPositions firstLevel;
     private final LagMeter meter;
 
-    LagSurvey(TallyClient client) {
+    public LagSurvey(PositionsClient client) {
         this.client = client;
         this.firstLevel = new FirstLevelPositions(client, new FirstLevelRegisters(client, true));
         this.meter = new LagMeter(client, this::topicAsItIsNow);
     }
 
     private CompletableFuture<Optional<Topic>> topicAsItIsNow(String name) {
-        return client.governance().read(catalog -> catalog.everCreated(name)).thenApply(found -> {
+        return client.readCatalog(catalog -> catalog.everCreated(name)).thenApply(found -> {
             if (found.possiblyStale()) {
                 throw unavailable();
             }
@@ -66,7 +65,7 @@ final class LagSurvey {
     }
 
     /** By app, group, topic and partition. */
-    List<GroupLag> since(long timeMillis) {
+    public List<GroupLag> since(long timeMillis) {
         try {
             var groups = new TreeSet<>(Name.ORDER);
             for (Name register : registersWrittenSince(timeMillis)) {
@@ -94,10 +93,10 @@ final class LagSurvey {
     }
 
     private Set<Name> registersWrittenSince(long timeMillis) {
-        String topic = Register.topicOf(client);
+        String topic = client.registersTopic();
         int partitions = client.knownTopic(topic)
                 .thenApply(Topic::partitionCount)
-                .exceptionallyCompose(error -> Register.isMissing(error)
+                .exceptionallyCompose(error -> StoredValue.isMissing(error)
                         ? CompletableFuture.completedFuture(0)
                         : CompletableFuture.failedFuture(error))
                 .join();
@@ -124,7 +123,7 @@ final class LagSurvey {
         if (next >= span.end().nextOffset()) {
             return;
         }
-        try (Subscriber subscriber = client.newSubscriber()) {
+        try (PositionsReader subscriber = client.newSubscriber()) {
             subscriber.seek(partition, Start.offset(next)).join();
             while (next < span.end().nextOffset()) {
                 try {
@@ -141,7 +140,7 @@ final class LagSurvey {
         }
     }
 
-    static ClientException unavailable() {
+    public static ClientException unavailable() {
         return new ClientException(
                 Failure.UNAVAILABLE,
                 "Too few members answered to find all groups. Check their status, then try again.");

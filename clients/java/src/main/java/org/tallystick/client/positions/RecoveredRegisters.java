@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +21,10 @@ final class RecoveredRegisters {
 
     private record Recovery(int group, int number) {}
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final Set<Recovery> longPast = ConcurrentHashMap.newKeySet();
 
-    RecoveredRegisters(TallyClient client) {
+    RecoveredRegisters(PositionsClient client) {
         this.client = client;
     }
 
@@ -32,11 +32,11 @@ final class RecoveredRegisters {
         return registers()
                 .thenCompose(this::mayHaveLostWritesIn)
                 .exceptionallyCompose(error ->
-                        Register.isMissing(error) ? mayHaveLostTheirTopic() : CompletableFuture.failedFuture(error));
+                        StoredValue.isMissing(error) ? mayHaveLostTheirTopic() : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Topic> registers() {
-        return client.knownTopic(Register.topicOf(client));
+        return client.knownTopic(client.registersTopic());
     }
 
     /** A topic that has been created after a recovery has higher IDs than any that it lost. */
@@ -76,17 +76,14 @@ final class RecoveredRegisters {
     }
 
     private CompletableFuture<Boolean> mayHaveLostTheirTopic() {
-        return client.governance()
-                .readProven(Catalog::recovery)
-                .thenCompose(number -> isRecent(new Recovery(0, number)));
+        return client.readProvenCatalog(Catalog::recovery).thenCompose(number -> isRecent(new Recovery(0, number)));
     }
 
     private CompletableFuture<Boolean> isRecent(Recovery recovery) {
         if (recovery.number == 0 || longPast.contains(recovery)) {
             return CompletableFuture.completedFuture(false);
         }
-        return client.governance()
-                .readProven(catalog -> catalog.recoveries().loggedAtMillis(recovery.group, recovery.number))
+        return client.readProvenCatalog(catalog -> catalog.recoveries().loggedAtMillis(recovery.group, recovery.number))
                 .thenCompose(loggedAtMillis -> loggedAtMillis.isEmpty()
                         ? CompletableFuture.completedFuture(0L)
                         : PositionStore.dateIn(recovery.group, client)

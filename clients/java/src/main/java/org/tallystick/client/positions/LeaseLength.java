@@ -1,7 +1,6 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.time.Duration;
-import org.tallystick.client.positions.PartitionLeases;
 
 /**
  * How long one subscriber's leases must last for all of its group to get their turns at the register.

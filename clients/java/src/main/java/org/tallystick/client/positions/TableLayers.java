@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,8 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
-import org.tallystick.client.Register.Version;
-import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.StoredValue.Version;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;

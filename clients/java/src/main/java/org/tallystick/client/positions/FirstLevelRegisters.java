@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -16,6 +16,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.roster.AppId;
 
 /**
@@ -30,35 +31,35 @@ final class FirstLevelRegisters {
     /** @param firstMillis the time of the register's first write that is still kept */
     record LastValue(byte[] bytes, long firstMillis, long timeMillis) {}
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final boolean isForAllApps;
     private @Nullable CompletableFuture<Map<RegisterOfKeys, LastValue>> all;
 
     /** @param isForAllApps whether it keeps the registers of the member's other apps too */
-    FirstLevelRegisters(TallyClient client, boolean isForAllApps) {
+    FirstLevelRegisters(PositionsClient client, boolean isForAllApps) {
         this.isForAllApps = isForAllApps;
         this.client = client;
     }
 
-    CompletableFuture<Optional<Register.FormerValue>> lastValueOf(String name) {
+    CompletableFuture<Optional<StoredValue.FormerValue>> lastValueOf(String name) {
         return all().thenApply(values -> values.entrySet().stream()
                 .filter(one -> one.getKey().name.equals(name))
-                .map(one -> new Register.FormerValue(
+                .map(one -> new StoredValue.FormerValue(
                         one.getKey().app,
                         one.getValue().timeMillis,
                         one.getValue().bytes.clone()))
-                .max(Comparator.comparingLong(Register.FormerValue::timeMillis)));
+                .max(Comparator.comparingLong(StoredValue.FormerValue::timeMillis)));
     }
 
     synchronized CompletableFuture<Map<RegisterOfKeys, LastValue>> all() {
         if (all == null || all.isCompletedExceptionally()) {
             var values = new ConcurrentHashMap<RegisterOfKeys, LastValue>();
-            all = client.knownTopic(Register.topicOf(
+            all = client.knownTopic(TopicCreationRules.registersOf(
                             client.roster().memberName(client.app().member())))
                     .thenCompose(topic -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
                             .mapToObj(index -> collect(new TopicPartition(topic.name(), index), values))
                             .toArray(CompletableFuture<?>[]::new)))
-                    .exceptionallyCompose(error -> Register.isMissing(error)
+                    .exceptionallyCompose(error -> StoredValue.isMissing(error)
                             ? CompletableFuture.completedFuture(null)
                             : CompletableFuture.failedFuture(error))
                     .thenApply(collected -> values);
@@ -89,7 +90,7 @@ final class FirstLevelRegisters {
             TopicPartition partition, LogSpan span, Map<RegisterOfKeys, LastValue> values) {
         var done = new CompletableFuture<Void>();
         long end = span.end().nextOffset();
-        Subscriber subscriber = client.newSubscriber(new MessageHandler() {
+        PositionsReader subscriber = client.newSubscriber(new MessageHandler() {
             @Override
             public void onMessage(Message message) {
                 if (!done.isDone() && !message.publisher().isAppWide()) {
@@ -114,14 +115,14 @@ final class FirstLevelRegisters {
         });
         return subscriber
                 .seek(partition, Start.offset(span.start().nextOffset()))
-                .thenCompose(sought -> client.call(() -> done))
+                .thenCompose(sought -> client.unlessClosedFirst(done))
                 .whenComplete((any, error) -> subscriber.close());
     }
 
     private void keepIfOwn(Message message, Map<RegisterOfKeys, LastValue> values) {
         AppId writer = message.publisher().app();
         if (!(isForAllApps || writer.name().equals(client.app().name()))
-                || !message.topic().equals(Register.topicOf(message.publisherMember()))
+                || !message.topic().equals(TopicCreationRules.registersOf(message.publisherMember()))
                 || !message.publisher().isNamed()) {
             return;
         }

@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,8 +16,6 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.CommitFacts;
-import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.governance.Topic;
 
 /** Works out how far behind groups are, for one survey. It asks once for each topic and each end. Thread-safe. */
@@ -25,13 +23,13 @@ public final class LagMeter {
     /** Under this and a topic's name, the gateway serves that topic's receipts, at the same offsets. */
     public static final String RECEIPTS_PREFIX = "__receipts.";
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final Function<String, CompletableFuture<Optional<Topic>>> findTopic;
     private final Map<String, CompletableFuture<Optional<Topic>>> topics = new ConcurrentHashMap<>();
     private final Map<TopicPartition, CompletableFuture<LogSpan>> spans = new ConcurrentHashMap<>();
 
     /** @param findTopic gives the topic as it is now, or nothing if it has been deleted */
-    public LagMeter(TallyClient client, Function<String, CompletableFuture<Optional<Topic>>> findTopic) {
+    public LagMeter(PositionsClient client, Function<String, CompletableFuture<Optional<Topic>>> findTopic) {
         this.client = client;
         this.findTopic = findTopic;
     }

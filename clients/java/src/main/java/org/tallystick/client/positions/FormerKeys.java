@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.positions.FirstLevelChoice;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PublisherRules;
@@ -21,11 +20,11 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.SeatHistory;
 
 /** The keys behind an app's other credentials, each as its {@link RowKey#signerOf short hash}. */
-final class FormerKeys {
+public final class FormerKeys {
     private FormerKeys() {}
 
     /** The app's key and its issuer's, since a thief of either could have written under it. None if they are the client's own keys. */
-    static List<Long> of(@Nullable Credential writer, TallyClient client) {
+    public static List<Long> of(@Nullable Credential writer, PositionsClient client) {
         return writer == null || writer.app().equals(client.app())
                 ? List.of()
                 : Stream.of(
@@ -36,17 +35,17 @@ final class FormerKeys {
                         .toList();
     }
 
-    static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, AppId app, TallyClient client) {
+    public static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, AppId app, PositionsClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : client.governance().readProven(catalog -> revokedAmong(keys, app, catalog));
+                : client.readProvenCatalog(catalog -> revokedAmong(keys, app, catalog));
     }
 
     /** Tells, of lists among these keys that have written a position, whether a thief may have had one of them. */
-    static CompletableFuture<Predicate<List<Long>>> suspicionAmong(Set<Long> keys, TallyClient client) {
+    static CompletableFuture<Predicate<List<Long>>> suspicionAmong(Set<Long> keys, PositionsClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(writers -> false)
-                : client.governance().readProven(catalog -> suspicionAmong(keys, client.app(), catalog));
+                : client.readProvenCatalog(catalog -> suspicionAmong(keys, client.app(), catalog));
     }
 
     /**

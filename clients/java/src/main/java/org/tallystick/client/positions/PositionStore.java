@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.security.SecureRandom;
 import java.util.List;
@@ -9,18 +9,17 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.tallystick.client.Register.Version;
-import org.tallystick.client.TableLayers.Found;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.StoredValue.Version;
+import org.tallystick.client.positions.TableLayers.Found;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 
 /**
- * Keeps one {@link GroupTable} in the exchange, for {@link SavedPositions} and for the Kafka gateway. Its register is app-wide, so the
+ * Keeps one {@link GroupTable} in the exchange, for {@link PositionKeeper} and for the Kafka gateway. Its register is app-wide, so the
  * table outlives the app's keys. Every write is a compare-and-set. Thread-safe, but make one write at a time.
  */
 public final class PositionStore implements AutoCloseable {
@@ -76,34 +75,34 @@ public final class PositionStore implements AutoCloseable {
 
     final long process = RANDOM.nextLong() | 1;
 
-    private final TallyClient client;
+    private final PositionsClient client;
     private final String name;
-    private final Register register;
+    private final StoredValue register;
     private final Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel;
     private volatile long renewalMillis = Retention.DEFAULT.millis() / RENEWALS_PER_RETENTION;
 
-    private PositionStore(TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
+    private PositionStore(PositionsClient client, FirstLevelPositions firstLevel, AppId app, String name) {
         this.client = client;
         this.name = name;
-        this.register = new Register(client, app, name, Register.Kind.APP_WIDE);
+        this.register = client.register(app, name, StoredValue.Kind.APP_WIDE);
         this.ofFirstLevel = () -> firstLevel.in(app, name);
     }
 
     /** Where the native reader of that name saves. */
-    public static PositionStore ofReader(TallyClient client, String group) {
+    public static PositionStore ofReader(PositionsClient client, String group) {
         return new PositionStore(
-                client, client.firstLevelPositions, client.app(), FirstLevelPositions.READER_PREFIX + group);
+                client, client.history().firstLevelPositions, client.app(), FirstLevelPositions.READER_PREFIX + group);
     }
 
     /** Where the Kafka consumer groups with that {@link GroupTable#indexOf index} commit. */
-    public static PositionStore ofKafkaGroups(TallyClient client, int index) {
+    public static PositionStore ofKafkaGroups(PositionsClient client, int index) {
         return new PositionStore(
-                client, client.firstLevelPositions, client.app(), FirstLevelPositions.TABLE_PREFIX + index);
+                client, client.history().firstLevelPositions, client.app(), FirstLevelPositions.TABLE_PREFIX + index);
     }
 
     /** Any app's of the client's member, by its register's name. */
     static CompletableFuture<GroupTable> positionsOf(
-            TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
+            PositionsClient client, FirstLevelPositions firstLevel, AppId app, String name) {
         return new PositionStore(client, firstLevel, app, name).readPositions();
     }
 
@@ -138,8 +137,8 @@ public final class PositionStore implements AutoCloseable {
     }
 
     /** By a quorum of that group of nodes. */
-    static CompletableFuture<Long> dateIn(int group, TallyClient client) {
-        return client.governance().clock(group).thenApply(clock -> {
+    static CompletableFuture<Long> dateIn(int group, PositionsClient client) {
+        return client.clock(group).thenApply(clock -> {
             if (clock.possiblyStale()) {
                 throw new ClientException(
                         Failure.UNAVAILABLE,
@@ -170,7 +169,9 @@ public final class PositionStore implements AutoCloseable {
             var found = new Found(table.orElse(GroupTable.EMPTY), 0, 0);
             return table.isPresent() || !looksForExpiry
                     ? CompletableFuture.completedFuture(found)
-                    : client.register(name).peekAtWrites().thenApply(writes -> writes > 0 ? lost(nowMillis) : found);
+                    : client.register(client.app(), name, StoredValue.Kind.OF_THE_KEYS)
+                            .peekAtWrites()
+                            .thenApply(writes -> writes > 0 ? lost(nowMillis) : found);
         });
     }
 
@@ -261,8 +262,7 @@ public final class PositionStore implements AutoCloseable {
 
     private CompletableFuture<StoredTable> renew(StoredTable last, GroupTable table, long writer) {
         // Nothing waits for this, as the governance log may be in a group that is down.
-        client.governance()
-                .readProven(catalog -> catalog.everCreated(register.topic()))
+        client.readProvenCatalog(catalog -> catalog.everCreated(register.topic()))
                 .thenAccept(topic -> topic.ifPresent(this::follow));
         return write(last, TableLayers.NONE, table, writer);
     }

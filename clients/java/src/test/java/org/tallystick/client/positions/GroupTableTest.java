@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.GroupTable;
 import org.tallystick.ledger.log.Limits;
 
 class GroupTableTest {

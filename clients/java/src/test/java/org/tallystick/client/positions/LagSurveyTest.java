@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

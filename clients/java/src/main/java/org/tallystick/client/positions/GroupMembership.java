@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,8 +23,6 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.positions.GroupAssignment;
-import org.tallystick.client.positions.PartitionLeases;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 
@@ -36,8 +34,11 @@ import org.tallystick.ledger.governance.Topic;
  * Nor can a former holder's save undo its successor's. A save checks the leases after it has read the positions, and replaces only
  * what it has read. The successor writes the positions before it reads them, so such a save either came first or fails.
  */
-final class GroupMembership {
-    private static final System.Logger LOG = System.getLogger(GroupSubscriber.class.getName());
+public final class GroupMembership {
+    /** For finishing the saves and giving the partitions back. */
+    public static final Duration LEAVE_WAIT = Duration.ofSeconds(10);
+
+    private static final System.Logger LOG = System.getLogger("org.tallystick.client.GroupSubscriber");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private static final Duration BEAT = Duration.ofSeconds(2);
@@ -61,16 +62,16 @@ final class GroupMembership {
     /** A save that is under way. The beats go on meanwhile. */
     private record Write(PartitionLeases.Save save, CompletableFuture<Void> written) {}
 
-    final PartitionLeases leases = new PartitionLeases();
-    final CompletableFuture<Void> started = new CompletableFuture<>();
+    public final PartitionLeases leases = new PartitionLeases();
+    public final CompletableFuture<Void> started = new CompletableFuture<>();
 
     private final long id = RANDOM.nextLong();
-    private final TallyClient client;
+    private final PositionsClient client;
     private final String group;
     private final String topic;
     private final Start otherwise;
-    private final Register register;
-    private final SavedPositions positions;
+    private final StoredValue register;
+    private final PositionKeeper positions;
     private final LeaseLength leaseLength = new LeaseLength();
     private final KafkaWatch kafkas;
     private final Thread thread;
@@ -102,7 +103,7 @@ final class GroupMembership {
     private int others;
 
     private GroupMembership(
-            TallyClient client,
+            PositionsClient client,
             String group,
             String topic,
             Start otherwise,
@@ -112,19 +113,19 @@ final class GroupMembership {
         this.topic = topic;
         this.otherwise = otherwise;
         register = registerOf(client, group, topic);
-        positions = new SavedPositions(client, group, onWarning, this::requireLeases);
+        positions = new PositionKeeper(client, group, onWarning, this::requireLeases);
         kafkas = new KafkaWatch(client, group, topic);
         thread = new Thread(this::run, "tallystick-group");
         thread.setDaemon(true);
         stop = thread::interrupt;
     }
 
-    static Register registerOf(TallyClient client, String group, String topic) {
-        return new Register(client, "subscribers/" + topic + "/" + group, Register.Kind.BRIEF_AND_APP_WIDE);
+    static StoredValue registerOf(PositionsClient client, String group, String topic) {
+        return client.register(client.app(), "subscribers/" + topic + "/" + group, StoredValue.Kind.BRIEF_AND_APP_WIDE);
     }
 
-    static GroupMembership begin(
-            TallyClient client,
+    public static GroupMembership begin(
+            PositionsClient client,
             String group,
             String topic,
             Start otherwise,
@@ -136,7 +137,7 @@ final class GroupMembership {
     }
 
     /** @throws ClientException if it has ended */
-    void onPoll() {
+    public void onPoll() {
         polledAtNanos = System.nanoTime();
         ClientException known = failure;
         if (known != null) {
@@ -144,23 +145,23 @@ final class GroupMembership {
         }
     }
 
-    CompletableFuture<Void> save(Collection<Position> reached) {
+    public CompletableFuture<Void> save(Collection<Position> reached) {
         CompletableFuture<Void> saved = leases.save(reached);
         LockSupport.unpark(thread);
         return saved;
     }
 
     /** Whether it has its share, and all the others have lately been seen to renew theirs. */
-    boolean isSettled() {
+    public boolean isSettled() {
         return isSettled && leases.areValid();
     }
 
     /** Saves what waits, and then gives the partitions back. It gives up after a while. */
-    CompletableFuture<Void> leave() {
+    public CompletableFuture<Void> leave() {
         isLeaving = true;
         LockSupport.unpark(thread);
         ended.copy()
-                .completeOnTimeout(null, CloseWait.CLOSE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(null, LEAVE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenRun(stop);
         return ended;
     }
@@ -271,7 +272,7 @@ final class GroupMembership {
             started.completeAsync(() -> null);
         }
         long turnBeganAtNanos = System.nanoTime();
-        Register.Version version = look();
+        StoredValue.Version version = look();
         leaseLength.onLook(System.nanoTime() - turnBeganAtNanos);
         GroupAssignment before = withoutTheSilent(GroupAssignment.decode(version.value()));
         BitSet listed = before.partitionsOf(id);
@@ -350,7 +351,7 @@ final class GroupMembership {
     }
 
     /** Another subscriber's write has fenced the register's publisher, so each write takes a new one. */
-    private Register.Version look() throws InterruptedException, ExecutionException {
+    private StoredValue.Version look() throws InterruptedException, ExecutionException {
         register.close();
         return register.latest().get();
     }
@@ -429,7 +430,7 @@ final class GroupMembership {
 
     private void withdraw() throws InterruptedException, ExecutionException {
         leases.loseAll(dropped());
-        Register.Version version = look();
+        StoredValue.Version version = look();
         GroupAssignment before = GroupAssignment.decode(version.value());
         GroupAssignment after = before.without(entry -> entry.subscriber() == id);
         if (!after.equals(before)) {

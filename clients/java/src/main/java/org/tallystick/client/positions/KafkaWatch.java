@@ -1,4 +1,4 @@
-package org.tallystick.client;
+package org.tallystick.client.positions;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.positions.PartitionLeases;
 
 /** A native reader's look at the {@link KafkaLease}, for its name and topic. Call it once at a time. */
 final class KafkaWatch {
@@ -40,7 +39,7 @@ final class KafkaWatch {
     private final String topic;
     private volatile long lapsedRenewals = -1;
 
-    KafkaWatch(TallyClient client, String group, String topic) {
+    KafkaWatch(PositionsClient client, String group, String topic) {
         this.lease = new KafkaLease(client);
         this.group = group;
         this.topic = topic;
