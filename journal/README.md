@@ -249,8 +249,9 @@ Read these first.
 | [on-separate-machines](on-separate-machines.md) | Where the time goes at the full peak. | Holds |
 | [where-the-time-goes](where-the-time-goes.md) | The whole peak, stage by stage and machine by machine, beside its limit. On busy hosts the seconds come from admission and from late nodes. | Holds |
 | [following-the-bottleneck](following-the-bottleneck.md) | What six cores carry under thin clients, the flat profile that stands in the way, the settings that were tried, and the commands on large inputs. | Holds |
-| [who-goes-first](who-goes-first.md) | Turns of different lengths for a node's threads, why the store has no low priority, and what the JVM's options cost. | Holds |
+| [who-goes-first](who-goes-first.md) | Turns of different lengths for a node's threads, why the store has no low priority, and what the JVM's options cost. | Amended by [three-last-settings](three-last-settings.md) |
 | [every-pass-over-a-message](every-pass-over-a-message.md) | Each copy, hash and call that a message costs a node, which are done twice, and what other paces of the waves gain. | Holds |
+| [three-last-settings](three-last-settings.md) | Uncounted branches, a third thread for clients, and turns on a calm host. None is worth shipping. | Holds |
 | [turns-on-a-full-thread](turns-on-a-full-thread.md) | Why a busy subscriber fell seconds behind at the whole peak, the library's roofline, two groups with a crowd, and the commands. | Holds |
 | [one-gateway-at-speed](one-gateway-at-speed.md) | What one gateway carries, and the two threads that limit it. | Holds |
 | [waves-on-separate-machines](waves-on-separate-machines.md) | One group, 22 groups and the whole peak, with waves and a machine for each node. | Holds |
