@@ -35,7 +35,7 @@ import org.tallystick.bench.workload.WorkloadParser;
 import org.tallystick.stories.rig.Hardware;
 import org.tallystick.stories.rig.Trouble;
 
-/** The workloads of the same names at the small size, cut short. All have 6,000 partitions, and are calm for 5 s. */
+/** The workloads of the same names at the small size, cut short. Nearly all have 6,000 partitions, and all are calm for 5 s. */
 final class Stories {
     private static final int CALM = 5;
 
@@ -98,12 +98,32 @@ final class Stories {
                                 Trouble.of(15, 0.5, PAUSE, 2)),
                         noMessageOver(600, 2, 20),
                         unaffectedWithin(1.5, CALM, 5, 20)),
+                narrow(),
                 // Either trouble alone holds no message for over 1.4 s.
                 atPeak(
                         "bare-quorum",
                         17,
                         List.of(Trouble.of(3, 14, SLOW_CORES, 2).by(50), Trouble.of(5, 7, PAUSE, 0, 5)),
                         noMessageOver(5000, 2, 17)));
+    }
+
+    /** In the calm the mean line is three quarters full. The other six carry the load while one member is frozen. */
+    private static Story narrow() {
+        return new Story(
+                "narrow",
+                workload(35, """
+              - name: trade
+                topics: 100
+                partitions: 7
+                publishers: 1
+                skew: [0.5, 1.0, 0.5]
+                rate: [[0, 1200], [1, 12000]]
+                size: [[80, 256, 1024], [19, 1024, 3600], [1, 3600, 10000]]
+                subscribers: [{copies: 4, split: 14}]
+            """),
+                List.of(Trouble.of(5, 7, PAUSE, 4)),
+                new Hardware(CORES, 30, 26),
+                List.of(noMessageOver(1000, 22, 35)));
     }
 
     private static List<Story> lies() {

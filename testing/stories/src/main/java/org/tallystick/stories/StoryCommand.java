@@ -38,6 +38,9 @@ public final class StoryCommand implements Callable<Integer> {
     @Option(names = "--thinning", description = "How many messages one stands for. 1 is the truest, and the slowest.")
     private @Nullable Integer thinning;
 
+    @Option(names = "--line", description = "The MB that each node can send in a second. 0 leaves room to spare.")
+    private @Nullable Double line;
+
     // Off by default, so a story's machines are all alike. Turn it on to come nearer to a real fleet: with two slow
     // members, peak had a p99 of 3 to 4 s, much as real runs did. See journal/stories-with-costs.md.
     @Option(
@@ -58,7 +61,7 @@ public final class StoryCommand implements Callable<Integer> {
 
     @Option(
             names = "--work",
-            description = "Print the messages sent, each thread's CPU, and the slowest slice's stages.")
+            description = "Print the messages and bytes sent, each thread's CPU, and the slowest slice's stages.")
     private boolean showsWork;
 
     @Option(names = "--slowest", description = "Print the ways of so many of each row's slowest messages.")
@@ -80,6 +83,10 @@ public final class StoryCommand implements Callable<Integer> {
             System.err.println("--window, --cores, --thinning and --slowest take numbers above 0.");
             return 2;
         }
+        if (line != null && !(line >= 0)) {
+            System.err.println("--line takes a number from 0 on.");
+            return 2;
+        }
         if (!Workload.ALL_MEMBERS.containsAll(slowMembers)) {
             System.err.println("--slow takes members from 0 to 6.");
             return 2;
@@ -96,7 +103,8 @@ public final class StoryCommand implements Callable<Integer> {
                     .on(new Hardware(
                             Objects.requireNonNullElse(cores, story.hardware().cores()),
                             Objects.requireNonNullElse(
-                                    thinning, story.hardware().thinning()))));
+                                    thinning, story.hardware().thinning()),
+                            Objects.requireNonNullElse(line, story.hardware().narrowMegabytes()))));
         }
         return areMet ? 0 : 1;
     }

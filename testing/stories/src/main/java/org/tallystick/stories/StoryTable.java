@@ -5,7 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.log.Limits;
@@ -37,7 +39,10 @@ final class StoryTable {
                                 second.messages.forEach((kind, count) -> sent.merge(kind, count, Integer::sum)));
                 text.append("        ").append(sent).append('\n');
                 text.append("        ")
-                        .append(threads(playback.seconds().subList(from, to)))
+                        .append(shares(playback.seconds().subList(from, to), second -> second.coresByThread))
+                        .append('\n');
+                text.append("        MB/s: ")
+                        .append(shares(playback.seconds().subList(from, to), second -> second.megabytesByKind))
                         .append('\n');
                 playback.seconds().subList(from, to).stream()
                         .flatMap(second -> Stream.ofNullable(second.slowestSlice))
@@ -80,17 +85,17 @@ final class StoryTable {
                 .replace("Infinity", "   never");
     }
 
-    /** For each thread that matters, the cores that it uses on the mean node, and on the node where it uses most. */
-    private static String threads(List<Playback.Second> seconds) {
-        var cores = new TreeMap<String, double[]>();
+    /** For each thread or kind of message that matters, what it uses on the mean node, and on the node where it uses most. */
+    private static String shares(List<Playback.Second> seconds, Function<Playback.Second, Map<String, double[]>> use) {
+        var means = new TreeMap<String, double[]>();
         for (Playback.Second second : seconds) {
-            second.coresByThread.forEach((name, used) -> {
-                double[] mean = cores.computeIfAbsent(name, _ -> new double[used.length]);
+            use.apply(second).forEach((name, used) -> {
+                double[] mean = means.computeIfAbsent(name, _ -> new double[used.length]);
                 Arrays.setAll(mean, member -> mean[member] + used[member] / seconds.size());
             });
         }
         var text = new StringBuilder();
-        cores.forEach((name, used) -> {
+        means.forEach((name, used) -> {
             int busiest = Collections.max(Workload.ALL_MEMBERS, Comparator.comparingDouble(member -> used[member]));
             if (used[busiest] >= 0.05) {
                 text.append(String.format(

@@ -83,6 +83,8 @@ public final class Playback {
 
         public final Map<String, double[]> coresByThread = new TreeMap<>();
 
+        /** What each member has sent, to peers and clients. */
+        public final Map<String, double[]> megabytesByKind = new TreeMap<>();
         /** How many of each kind were sent to nodes. */
         public final Map<String, Integer> messages = new TreeMap<>();
 

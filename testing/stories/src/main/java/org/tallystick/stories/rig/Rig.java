@@ -11,6 +11,7 @@ import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -161,6 +162,16 @@ public final class Rig {
     void onMoved(String client, MemberChange change) {
         second.moves++;
         note(client, change.toString());
+    }
+
+    void onTransmitted(TimedMachine sender, Object message, long bytes) {
+        String kind = message instanceof Relay relay && relay.isLate()
+                ? "late Relay"
+                : message.getClass().getSimpleName();
+        for (String name : List.of("All", kind)) {
+            second.megabytesByKind.computeIfAbsent(name, _ -> new double[machines.size()])[sender.member] +=
+                    bytes / 1e6;
+        }
     }
 
     void onSent(Object message) {

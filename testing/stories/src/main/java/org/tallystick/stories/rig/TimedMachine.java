@@ -151,8 +151,12 @@ final class TimedMachine {
     /** Queues bytes at its network card, and returns how soon they arrive. */
     long transmit(long bytes) {
         linkFreeAtMicros =
-                Math.max(linkFreeAtMicros, (double) world.nowMicros()) + bytes / Hardware.LINK_BYTES_PER_MICRO;
+                Math.max(linkFreeAtMicros, (double) world.nowMicros()) + bytes / rig.hardware.linkBytesPerMicro();
         return (long) linkFreeAtMicros - world.nowMicros() + rig.drawOneWayMicros();
+    }
+
+    long queueMicros() {
+        return Math.max(0, (long) linkFreeAtMicros - world.nowMicros());
     }
 
     long drawSyncMicros(long bytes) {

@@ -152,7 +152,8 @@ final class TimedSocket implements Network.Connection {
             node.processor.charge(rig.prices.toAnswer(answer, bytes, rig.world.nowMicros() - lastWrittenMicros));
             lastWrittenMicros = rig.world.nowMicros();
             queuedBytes += bytes;
-            node.processor.handOff(() -> down.send(machine.transmit(bytes), 0, () -> read(answer, bytes)));
+            rig.onTransmitted(machine, answer, bytes);
+            node.processor.handOff(() -> down.send(machine, 0, bytes, () -> read(answer, bytes)));
         }
 
         /** On the client's thread. */
