@@ -217,5 +217,5 @@ A run of `pause` at the whole rate with two groups was stopped after the first r
   One frozen member raised the p99 from 0.8 s to 6 s, and after its return the p99 rose to 70 s and stayed there. No rig on one machine has a link that slows down under load, so none has shown this.
 - **Bytes count more than instructions.** A member sends 2.4 to 2.9 KB for a message of 1 KB. One of those is the relay from the home to the leader.
 
-**What to try next.** Give the rig on one machine a narrow, shared link for each member, with a queue, and make `pause` recover there. Then cut the bytes and packets that a member sends.
+**What to try next.** Give the rig on one machine a narrow, shared link for each member, with a queue, and make `pause` recover there. [That rig now exists](narrow-lines.md). Then cut the bytes and packets that a member sends.
 The cure for a busy subscriber on a full thread was not judged at the whole peak, since admission hid it. The eight small machines of the earlier runs were not run again.
