@@ -62,7 +62,7 @@ class ColdHistory(Feature):
             (folder / "cold.key").touch(0o600)
             (folder / "cold.key").write_text(rig.random.randbytes(32).hex())
             small = dict(keepSeconds=5, uploadSeconds=2, segmentKib=64, auditSeconds=10, cacheMib=8)
-            rig.configure(m, cold=dict(folder="cold", seal="cold.key", **small))
+            rig.configure(m, cold=dict(folder=str(folder / "cold"), seal=str(folder / "cold.key"), **small))
 
     def begin(self) -> None:
         rig = self.rig

@@ -22,10 +22,12 @@ def prepare(rig: Rig) -> int:
         rig.must("keys", "node", "--out", home / "node.key", "--peer-address", peer, "--client-address", client)
         settings = json.loads((founders / "node.json").read_text())
         settings |= dict(member=name, httpListen=http, joining=True, keys="node.key", nextKeys=None)
-        replace(home / "node.json", json.dumps(settings))
         if "cold" in settings:
-            (home / "cold").mkdir()
-            shutil.copy(founders / "cold.key", home)
+            settings["cold"] |= dict(folder=str(homes[0] / "cold"), seal=str(homes[0] / "cold.key"))
+        replace(home / "node.json", json.dumps(settings))
+    if "cold" in settings:
+        (homes[0] / "cold").mkdir()
+        shutil.copy(rig.folders[0] / "cold.key", homes[0])
     rig.must("keys", "authority", "--out", homes[0] / "authority.key")
     signed = ("--authority", homes[0] / "authority.key", "--out", homes[0] / "member")
     rig.must("roster", "member", name, *(home / "node.pub" for home in homes), *signed)
@@ -71,6 +73,7 @@ def enact(
         command_until(lambda: await_epoch(rig, ALL, epoch))
     elif cut == "absent":  # It misses the change, and returns with the old roster.
         with lies_resting(rig):
+            rig.await_well(ALL)  # A liar that has flooded may be far behind, and is faulty until it has caught up.
             rig.crash(pick(rig, 1, [m for m in rig.honest() if m in staying]), command)
     else:
         command()
@@ -127,6 +130,7 @@ def dismiss(rig: Rig, m: int, cut: str) -> None:
     rig.leaving.add(m)
     with lies_resting(rig) if cut == "gone" else contextlib.nullcontext():
         if cut == "gone":
+            rig.await_well(ALL)
             rig.kill([m])
         number = rig.decide(pick(rig, quorum(), staying), "leave", rig.names[m])
         rig.mark("members", len(staying))
