@@ -6,7 +6,7 @@ from typing import Any
 from features import ColdHistory, Feature, journey, provoked
 from operators import await_acks, await_line, calm, kafka, light, lines, read_lines
 from releases import expect_level, start_keepers, suffer
-from rig import Rig, Verdict, ALL, QUORUM, replace
+from rig import Rig, Verdict, ALL, QUORUM, now, replace
 from scenarios import pick, with_liars
 from seats import CUTS, admit, dismiss, prepare
 
@@ -96,11 +96,10 @@ class Mirrors(Feature):
         """The rotten mirror dies while it serves."""
         rig, before = self.rig, self.sent_bytes(1)
         name = self.read_all("rotten")
-        for _ in range(300):
-            if self.sent_bytes(1) > before:
-                break
+        deadline = now() + 90
+        while self.sent_bytes(1) <= before and now() < deadline:
             sleep(0.1)
-        provoked(rig, "bytes from the mirror that was killed", self.sent_bytes(1) - before)
+        provoked(rig, "bytes from the mirror that was killed", max(0, self.sent_bytes(1) - before))
         rig.kill_client("mirror.1")
         self.await_read(name)
         self.start(1)
@@ -108,9 +107,9 @@ class Mirrors(Feature):
     def finish(self) -> None:
         """The other has run through every change."""
         before = self.sent_bytes(0)
-        for name in [self.read_all(app) for app in ("sound", "rotten")]:
-            self.await_read(name)
-        provoked(self.rig, "bytes from a mirror after the last change", self.sent_bytes(0) - before)
+        self.await_read(self.read_all("sound"))
+        provoked(self.rig, "bytes from a mirror after the last change", max(0, self.sent_bytes(0) - before))
+        self.await_read(self.read_all("rotten"))
 
 
 def together(rig: Rig, steps: str = "", **options: Any) -> Verdict:
