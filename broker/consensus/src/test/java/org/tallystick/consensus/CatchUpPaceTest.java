@@ -75,9 +75,7 @@ class CatchUpPaceTest {
         group.runUntil(() -> !server.lacksQuorum());
     }
 
-    /** The partition that trickles has no gap, so it could vote there. */
-    @Test
-    void whileItFetchesItCastsNoVoteUnlessTheQuorumNeedsIt() {
+    private List<Statement> votesWhileItFetchesSlowly() {
         var votes = new ArrayList<Statement>();
         returning.sends = message -> {
             if (message instanceof Envelope envelope) {
@@ -95,6 +93,13 @@ class CatchUpPaceTest {
         });
         group.runFor(700 * MILLISECOND);
         votes.clear();
+        return votes;
+    }
+
+    /** The partition that trickles has no gap, so it could vote there. */
+    @Test
+    void whileItFetchesItCastsNoVoteUnlessTheQuorumNeedsIt() {
+        List<Statement> votes = votesWhileItFetchesSlowly();
 
         trickle(1_000 * MILLISECOND);
         assertThat(votes).isEmpty();
@@ -105,6 +110,24 @@ class CatchUpPaceTest {
         assertThat(returning.height(BULKY)).isLessThan(missedHeight);
         assertThat(group.hosts.get(HOME).height(TRICKLING)).isGreaterThan(25);
         assertThat(votes).isNotEmpty();
+    }
+
+    /** Each release goes through all the proposals that it has kept. */
+    @Test
+    void liarsThatComeAndGoReleaseItsVotesOnlyOnceASecond() {
+        List<Statement> votes = votesWhileItFetchesSlowly();
+        List<MemoryGroup.Host> liars = group.hosts.subList(4, 6);
+        liars.forEach(liar -> liar.holdsBackUntil = group.now + 280 * MILLISECOND);
+        trickle(480 * MILLISECOND);
+
+        votes.clear();
+        trickle(200 * MILLISECOND);
+        assertThat(votes).isNotEmpty();
+
+        trickle(680 * MILLISECOND);
+        votes.clear();
+        trickle(200 * MILLISECOND);
+        assertThat(votes).isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ class LateMemberTest {
     private final MemoryGroup.Host home = group.hosts.get(HOME);
     private final List<PeerMessage> sent = new ArrayList<>();
     private List<Integer> unread = List.of();
+    private int submitsTo = HOME;
     private long waitMicros;
     private long hostTakesMicros;
     private long sequence;
@@ -41,7 +42,7 @@ class LateMemberTest {
     /** Meanwhile the late member is told that the messages of some peers have waited in its inboxes. */
     private void trade(long micros) {
         for (long end = group.now + micros; group.now < end; group.runFor(40 * MILLISECOND)) {
-            group.submit(HOME, 0, sequence++, BUSY, new byte[1]);
+            group.submit(submitsTo, 0, sequence++, BUSY, new byte[1]);
             late.busyUntil = group.now + hostTakesMicros;
             unread.forEach(peer -> late.replica.onWaited(peer, Lane.PROPOSALS, waitMicros));
         }
@@ -143,6 +144,24 @@ class LateMemberTest {
             assertThat(late.replica.status().standing()).isEqualTo(Standing.CURRENT);
         }
 
+        assertThat(late.replica.status().hasSteppedDown()).isTrue();
+    }
+
+    /** A liar's apps can supply that load, and two liars can make it needed. */
+    @Test
+    void aNeededMemberThatHasLoadToShedTurnsClientsAwayForTwoSecondsOnly() {
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+        submitsTo = LATE;
+        trade(SECOND);
+        hostTakesMicros = 35 * MILLISECOND;
+
+        int stepsAway = 0;
+        for (int step = 0; step < 100; step++) {
+            trade(80 * MILLISECOND);
+            stepsAway += late.replica.standing() == Standing.CURRENT ? 0 : 1;
+        }
+
+        assertThat(stepsAway * 80).isBetween(1_900, 2_100);
         assertThat(late.replica.status().hasSteppedDown()).isTrue();
     }
 

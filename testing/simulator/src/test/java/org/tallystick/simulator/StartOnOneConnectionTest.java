@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.machine.SimulatedMachine;
 
@@ -38,6 +40,35 @@ class StartOnOneConnectionTest extends SevenMemberStory {
         assertThat(count(ToClient.Placed.class)).isEqualTo(1);
         assertThat(count(ToClient.Standings.class)).isEqualTo(1);
         assertThat(count(ToClient.Deliver.class)).isZero();
+    }
+
+    /** P8: the liars vote, so the slow member takes itself for spare, and stays away for as long as its host is busy. */
+    @Test
+    void aNamedPublisherStartsThoughOneMemberHasSteppedDownAndTwoLiarsAnswerNoClient() {
+        List<SimulatedMachine> liars = members(WEST_BANK, INSURER);
+        liars.forEach(liar -> liar.setHiddenFromApps(true));
+        exchange.network().block((from, _, message) -> liars.contains(from) && message instanceof StandingReply);
+        exchange.network().delay(SECOND / 4, (_, to, _) -> to.member() == SOUTH_PORT);
+        runBesideABusyHost(SOUTH_PORT, 5 * SECOND);
+
+        var named = new TestPublisher(
+                exchange, exchange.newApp(EAST_BANK, "teller"), PublisherOptions.DEFAULT.withInstance(1));
+        named.send(releases, 0, "first");
+        for (int second = 0; second < 10; second++) {
+            assertThat(member(SOUTH_PORT).is(Standing.CATCHING_UP)).isTrue();
+            runBesideABusyHost(SOUTH_PORT, SECOND);
+        }
+
+        assertThat(named.receipts).containsKey("first");
+    }
+
+    private void runBesideABusyHost(int busy, long micros) {
+        for (long end = nowMicros() + micros; nowMicros() < end; ) {
+            member(busy).setPaused(true);
+            exchange.runFor(SECOND / 30);
+            member(busy).setPaused(false);
+            exchange.runFor(SECOND / 1_000);
+        }
     }
 
     @Test

@@ -16,6 +16,10 @@ public final class HeldVotes {
     private final Peers peers;
     private long fetchedBytes;
     private long fetchedAt = Clock.NEVER;
+
+    /** A release goes through every proposal that is kept, and liars could bring one about at each tick (P9). */
+    private long releasedAt = Clock.NEVER;
+
     private boolean holds;
 
     public HeldVotes(Environment env, Core core, Peers peers) {
@@ -29,8 +33,12 @@ public final class HeldVotes {
         fetchedAt = bytesFetched > fetchedBytes ? env.now() : fetchedAt;
         fetchedBytes = bytesFetched;
         boolean held = holds;
-        holds = !peers.isCaughtUp() && peers.fitness.isQuorumVoting() && env.since(fetchedAt) < Timings.SILENCE_MICROS;
+        holds = !peers.isCaughtUp()
+                && peers.fitness.isQuorumVoting()
+                && env.since(fetchedAt) < Timings.SILENCE_MICROS
+                && env.since(releasedAt) >= Timings.SILENCE_MICROS;
         if (held && !holds) {
+            releasedAt = env.now();
             core.retryAll();
         }
     }

@@ -69,6 +69,10 @@ public final class Peers {
         return standing;
     }
 
+    public Standing standingByHeights() {
+        return byHeights;
+    }
+
     public void onSubmission() {
         shortage.onSubmission();
     }
