@@ -183,6 +183,26 @@ class JointViewChangeTest {
         assertThat(statementsIn(sent)).noneMatch(Statement.AskView.class::isInstance);
     }
 
+    /** The failover itself strains the others, and each of the five must go on missing the two. */
+    @Test
+    void aFrozenMemberIsMissedUntilItIsHeardHoweverTheAllowanceGrows() {
+        group.createPartitions(MEMBERS);
+        trade(SECOND);
+        List<MemoryGroup.Host> frozen = List.of(group.hosts.get(LEADER), group.hosts.get(NEXT));
+        frozen.forEach(host -> host.holdsBackUntil = group.now + 800 * MILLISECOND);
+        trade(130 * MILLISECOND);
+        var missed = new ArrayList<Long>();
+        home.sends = message -> !(message instanceof Heartbeat beat)
+                || missed.add(beat.opinion().missed());
+
+        group.hosts.forEach(host -> host.syncMicros = 200 * MILLISECOND);
+        trade(600 * MILLISECOND);
+        assertThat(missed).containsOnly(1L << LEADER | 1L << NEXT);
+
+        trade(300 * MILLISECOND);
+        assertThat(missed.getLast()).isZero();
+    }
+
     @Test
     void aSlowSyncIsNoSilence() {
         group.createPartitions(MEMBERS);

@@ -14,7 +14,12 @@ import org.tallystick.consensus.env.Timings;
 public final class BeatDetector {
     private final Environment env;
     private final UsualDelay usual;
-    private final long[] ignoredAt;
+
+    /**
+     * By member: it is missed until it is heard after this time. A failover's own burst raises the allowance, and one node that took its
+     * report back for that would undo a bare quorum's verdict.
+     */
+    private final long[] missedUpTo;
 
     /** When it heard the first envelope that it has not answered, or MAX_VALUE. */
     private long owesSince = Long.MAX_VALUE;
@@ -29,13 +34,13 @@ public final class BeatDetector {
     BeatDetector(Environment env, UsualDelay usual) {
         this.env = env;
         this.usual = usual;
-        ignoredAt = new long[env.seat().size()];
-        Arrays.fill(ignoredAt, Long.MIN_VALUE);
+        missedUpTo = new long[env.seat().size()];
+        Arrays.fill(missedUpTo, Long.MIN_VALUE);
     }
 
     /** This node drops the peer's messages, so it is missed until it is heard again. */
     public void onIgnored(Peer peer) {
-        ignoredAt[peer.member] = env.now();
+        missedUpTo[peer.member] = env.now();
         nextMissAt = env.now();
     }
 
@@ -84,8 +89,10 @@ public final class BeatDetector {
             // A busy host pauses its member again and again, and each pause is over before a new leader could help.
             long ownMicros = Math.min(peer.shortGaps.micros() * 3 / 2, Timings.MAX_DISTANCE_MICROS);
             long allowedMicros = Math.max(Math.max(Timings.MISSED_MICROS, usualMicros), ownMicros);
-            boolean isIgnored = ignoredAt[peer.member] >= peer.heardAt;
-            missed |= isIgnored || peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            if (peer.overdueMicros > allowedMicros) {
+                missedUpTo[peer.member] = Math.max(missedUpTo[peer.member], peer.heardAt);
+            }
+            missed |= missedUpTo[peer.member] >= peer.heardAt ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
             // A quorum must miss it, so the latest of their ticks would count. The others are heard once in each wave.
             long missAt = quorumHeardAt
