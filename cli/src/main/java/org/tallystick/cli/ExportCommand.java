@@ -207,6 +207,10 @@ final class ExportCommand implements Callable<Integer> {
         try (var buffered = new BufferedOutputStream(file);
                 var _ = new ProgressBar("Exporting", report::fractionDone)) {
             extent = client.auditor().export(log, placement, first, end, buffered, report);
+        } catch (IOException e) {
+            // The last bytes are written as the file is closed.
+            extent = null;
+            throw PeriodFolder.notWritten(out, e);
         } finally {
             report.summary().problems().forEach(problem -> System.err.println(SafeText.printable(problem)));
             if (extent == null) {

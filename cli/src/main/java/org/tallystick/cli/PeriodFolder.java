@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
@@ -101,6 +102,10 @@ final class PeriodFolder {
             SyncedFiles.sync(filesIn(folder));
             AtomicFile.write(folder.resolve(PROOF_NAME), period.encode(), AtomicFile.FOR_ALL);
             isWhole = true;
+        } catch (IOException e) {
+            throw notWritten(folder, e);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof IOException cause ? notWritten(folder, cause) : e;
         } finally {
             reports.values().stream()
                     .flatMap(report -> report.summary().problems().stream())
@@ -113,6 +118,11 @@ final class PeriodFolder {
             System.err.println("No key opens " + SafeText.count(unopened.sum(), "message")
                     + ", which its publisher sealed wrongly.");
         }
+    }
+
+    static CommandException notWritten(Path target, IOException e) {
+        return new CommandException("The export to " + target + " failed, and what it had written was taken back: "
+                + CommandException.describe(e));
     }
 
     private void writePart(Path folder, AuditedLog log, PeriodProof.Stretch stretch, boolean withKeys)

@@ -129,6 +129,10 @@ class DisputeGuideTest {
         rig.tally(export + "--since 2027-02-30").failedSaying("neither a time");
         rig.tally("export customs.paymnets --since 1h --out never").failedSaying("customs.paymnets");
         rig.tally("export customs.payments --out case/quarter").failedSaying("in the way");
+        for (String what : List.of("", "--partition 3")) {
+            rig.shell("set -o pipefail; (ulimit -f 2; tally " + export + what + ") 2>&1 | cat")
+                    .failedSaying("The export to never failed");
+        }
         assertThat(folder.resolve("never")).doesNotExist();
     }
 
