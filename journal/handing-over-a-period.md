@@ -82,3 +82,26 @@ In that profile the compiler's threads were the busiest, and a fifth of the samp
 
 `verify --messages` now checks up to 64 files side by side. Each writes its messages to a nameless file beside the result, and those are appended in order. It takes 4.5 s in place of 11.5, with the same bytes and a heap of 200 MB.
 The price is room on the disk for the result twice, for a moment. A topic of one partition gains nothing.
+
+### The start of a search
+
+An outsider's trial took 3.1 s without the start cache, so `find` was profiled, with four members and the command on three crowded cores. Samples were 5 ms apart.
+
+| Seconds of processor time | Two messages | A million of 1 KB |
+|---|---|---|
+| The compilers | 2.9 | 5.3 |
+| The main thread, which only starts the rest | 2.2 | 1.7 |
+| The client's threads: TLS, frames and delivery | 0.7 | 3.1 |
+| Hashes and signatures | 0 | 2.5 |
+| Decoding and matching | 0 | 0.7 |
+
+The search itself spreads over the cores, and has no hot spot to remove: its largest leaf is SHA-256, with about 1.3 s. The start does not spread. The main thread loads picocli, Jackson, both Ed25519s, epoll and BoringSSL in turn, at 0.2 to 0.35 s each,
+and then the client's thread makes its P-256 key. None of those needs another.
+
+Loading the network's libraries and the signatures on two further threads, as a node does with the first, took a search of two messages from 3.06, 3.31, 3.41, 3.14 and 2.77 s to 2.62, 2.42, 2.45, 2.30 and 2.26 s.
+Those are five pairs in turn, without the cache, on the same crowded cores.
+
+## A full disk
+
+With a limit on the size of files, `export`, `export --follow`, `verify --messages` and `anchor` each exited 1, and left nothing half written. But `export` said only "File too large.", and now names its target and says that nothing is left.
+`DisputeGuideTest` tries that. A disk that is really full has still not been tried.
