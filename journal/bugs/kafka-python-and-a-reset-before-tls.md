@@ -17,6 +17,8 @@
 With that option Linux keeps a connection half open until its first byte, and forgets it in silence when the port closes. The client's first TLS record then draws the reset, inside `_try_handshake`, which catches it.
 A probe's empty connection still gets through at once, by its FIN. Only a gateway with TLS sets the option.
 
+kafka-python's own connection class showed both, against a bare socket that was closed at that very moment. Without the option it threw the `ConnectionResetError` and stayed in its handshake. With it, it was disconnected in the ordinary way.
+
 **What is left.** If the port closes between the client's SYN and its ACK, that ACK draws a reset. On loopback both pass within one system call. Across a network it is one round trip, and the reset must then also arrive between two of the client's system calls.
 A proxy in front of the gateway, or another system than Linux, is as before.
 

@@ -42,3 +42,11 @@ Both passed on the same code an hour before. CI keeps only the end of its output
 | `PublishAtItsRateTest`, after 28 s | A partition's second slice waits for the acknowledgement of its first. Another partition can fill the window meanwhile, which holds 20 s of that app's rate. The oldest line then waits behind later ones, and its timeout of 15 s ran all the while. | `TimeoutInTurnTest` fails so without the fix, and the time fits. But 19 runs on real processes beside a full check did not repeat it. | The timeout starts anew whenever a slice that was sent ahead of the oldest message is acknowledged. |
 
 So both were bugs of the product, and neither test was changed.
+
+## A race in a test's own preparation
+
+`SleeperInATrimmedPartitionTest` failed once at a load of 450, while it prepared: the second gateway answered its first batch with `REQUEST_TIMED_OUT`. That gateway had to start and send before the first one's ID expired, after 30 s.
+With three runnable threads for each core that took 7.8 s, and the failed run was 3.3 times as slow up to that point. An expired ID gives just that answer, by design. The logs cannot rule out that the request's own 20 s ran out instead.
+
+The ID now lives for 90 s, and the test sleeps until 100 s after the last expiry, as before. No assertion changed, and it takes a minute longer. A model that had not written the change checked it.
+The batch that must be late in its ID's life still is: the second gateway judges that by its own 600 s.

@@ -28,6 +28,9 @@ import org.tallystick.ledger.log.Retention;
 class SleeperInATrimmedPartitionTest {
     private static final int WAIT_MILLIS = 20_000;
 
+    /** The second gateway must start and send before the first one's ID expires, after twice this time. */
+    private static final int FIRST_IDLE_SECONDS = 45;
+
     private final int port = GatewayRig.freePort();
     private GatewayRig gatewayRig;
     private TallyProcess gateway;
@@ -39,7 +42,7 @@ class SleeperInATrimmedPartitionTest {
     private String writeOnlyTopic;
     private String briefWriteOnlyTopic;
 
-    /** The IDs live for 30 s at most, so that this is short. The gateways that inherit them remember them for ten minutes more. */
+    /** The IDs live for 90 s at most, so that this is short. The gateways that inherit them remember them for ten minutes more. */
     @BeforeAll
     void sleepThroughTheExpiry(@TempDir Path folder) throws Exception {
         gatewayRig = GatewayRig.withNodesInThisJvm(folder);
@@ -50,13 +53,14 @@ class SleeperInATrimmedPartitionTest {
         writeOnlyTopic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
         briefWriteOnlyTopic = gatewayRig.writeOnlyTopic(new Retention(1_000, Retention.UNLIMITED));
         Path app = gatewayRig.newProfile(0, "sleeper");
-        try (var _ = startGateway(app, 15)) {
+        try (var _ = startGateway(app, FIRST_IDLE_SECONDS)) {
             producer = RawKafkaClient.newProducerId(port);
             assertThat(produce(briefTopic, 0, WAIT_MILLIS)).isEqualTo("0");
             for (String topic : List.of(lastingTopic, otherBriefTopic, writeOnlyTopic, briefWriteOnlyTopic)) {
                 assertThat(produce(topic, 0, WAIT_MILLIS)).isEqualTo("0");
             }
         }
+        Instant firstExpiry = Instant.now().plusSeconds(2 * FIRST_IDLE_SECONDS);
         try (var _ = startGateway(app, 600)) {
             assertThat(produce(briefTopic, 1, WAIT_MILLIS)).isEqualTo("1");
             for (String topic : List.of(lastingTopic, otherBriefTopic)) {
@@ -66,8 +70,9 @@ class SleeperInATrimmedPartitionTest {
         try (var _ = startGateway(app, 10)) {
             assertThat(produce(smallTopic, 0, WAIT_MILLIS)).isEqualTo("0");
         }
-        Instant expiry = Instant.ofEpochMilli(
-                gatewayRig.log(smallTopic).getFirst().publisher().expiresAtMillis());
+        Instant expiry = Instant.ofEpochMilli(Math.max(
+                firstExpiry.toEpochMilli(),
+                gatewayRig.log(smallTopic).getFirst().publisher().expiresAtMillis()));
         gateway = startGateway(app, 600);
         assertThat(produceAsAnother("given up", "")).isEqualTo("1");
         try (Publisher other = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
