@@ -51,6 +51,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.GroupPositions;
 import org.tallystick.client.positions.GroupTable;
 import org.tallystick.client.positions.PositionStore;
+import org.tallystick.client.positions.StoredValue;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -210,7 +211,7 @@ class LastingPositionsTest {
             List<Register> registers = rivals.stream()
                     .map(client -> client.appWideRegister("counter"))
                     .toList();
-            List<Register.Version> seen =
+            List<StoredValue.Version> seen =
                     registers.stream().map(register -> register.latest().join()).toList();
             var writes = new ArrayList<CompletableFuture<Boolean>>();
             for (int rival = 0; rival < 2; rival++) {

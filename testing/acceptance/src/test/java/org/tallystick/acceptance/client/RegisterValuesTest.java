@@ -23,6 +23,7 @@ import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.positions.StoredValue;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.node.local.LocalExchange;
 
@@ -100,7 +101,7 @@ class RegisterValuesTest {
         try (Register first = client.register("counter");
                 Register second = client.register("counter")) {
             first.write(new byte[] {1}).join();
-            Register.Version seen = second.latest().join();
+            StoredValue.Version seen = second.latest().join();
             first.replace(seen, new byte[] {2}).join();
 
             assertThatThrownBy(second.replace(seen, new byte[] {2})::join).hasMessageContaining("different bytes");
@@ -112,9 +113,10 @@ class RegisterValuesTest {
     void aVersionThatOnlyHasTheSameNumberReplacesNothing() {
         try (Register register = client.register("overtaken")) {
             register.write(new byte[] {50}).join();
-            Register.Version last = register.latest().join();
+            StoredValue.Version last = register.latest().join();
             register.close();
-            var lost = new Register.Version(last.writes(), last.offset(), last.timeMillis() - 1, 0, new byte[] {110});
+            var lost =
+                    new StoredValue.Version(last.writes(), last.offset(), last.timeMillis() - 1, 0, new byte[] {110});
 
             assertThatThrownBy(register.replace(lost, new byte[] {120})::join).hasMessageContaining("has lost");
             register.close();

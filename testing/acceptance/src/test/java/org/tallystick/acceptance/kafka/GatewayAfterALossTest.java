@@ -30,6 +30,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.positions.StoredValue;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.node.local.ExchangeFolder;
 
@@ -209,10 +210,10 @@ class GatewayAfterALossTest {
                         ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
                 Register older = client.register("balance");
                 Register younger = client.register("balance")) {
-            Register.Version kept =
+            StoredValue.Version kept =
                     older.replace(older.latest().join(), new byte[] {100}).join();
             backUp(gatewayRig);
-            Register.Version lost =
+            StoredValue.Version lost =
                     younger.replace(younger.latest().join(), new byte[] {110}).join();
             restoreAndRecover(gatewayRig);
             older.replace(kept, new byte[] {50}).join();
