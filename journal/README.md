@@ -39,7 +39,8 @@ Read these first.
 | [fixed-shares-for-recovery](fixed-shares-for-recovery.md) | Serving history and changing views get fixed shares, a returning node fetches only its gap, and silent links are dialled anew. | Amended by [a-late-member](a-late-member.md) |
 | [a-late-member](a-late-member.md) | A late replica fetches nothing that waits in its inboxes, a returning one casts no partial votes, and a node steps down only when that pays. | Holds |
 | [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
-| [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
+| [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Amended by [a-verdict-that-flickered](a-verdict-that-flickered.md) |
+| [a-verdict-that-flickered](a-verdict-that-flickered.md) | A member that is missed stays so until it is heard. Reports that were taken back had cost a freeze half a second. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Amended by [waves-in-step](waves-in-step.md) and [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) |
 | [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) | COMMITs count on the link's word, and small messages leave with others. The protocol's CPU was not halved. | Holds |
 | [delivering-on-commits](delivering-on-commits.md) | Delivering one round earlier gains a fifth between sites, but weakens P2 across a change of keys. | Holds, and kept as a patch |
@@ -84,7 +85,8 @@ Read these first.
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Amended by [stepping-down-sooner](stepping-down-sooner.md) |
 | [stepping-down-sooner](stepping-down-sooner.md) | A node with a deep backlog, or one that a quorum misses, sends its clients away within about half a second. | Holds |
-| [what-a-failure-costs](what-a-failure-costs.md) | Every target for failures, with its result, and the timeline and second design of each miss. | Holds |
+| [what-a-failure-costs](what-a-failure-costs.md) | Every target for failures, with its result, and the timeline and second design of each miss. | Amended by [the-misses-under-faults](the-misses-under-faults.md) |
+| [the-misses-under-faults](the-misses-under-faults.md) | The latest figure for each target under faults, with the timeline, the cause and the designs of each miss. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 
 ## Overload and shares
