@@ -81,7 +81,7 @@ class Mirrors(Feature):
         rig.client("skipper", "hop", who=7100, count=1, topics=self.TOPICS, app="both")
 
     def read_all(self, app: str) -> str:
-        """A new subscriber, from the first offset."""
+        """A new subscriber, from the first offset. It stays to the end, so the checker holds it to every message."""
         self.rig.faults["returns"] += 1
         name = f"return.{self.rig.faults['returns']}"
         self.rig.client(name, "subscribe", who=2200 + 2 * self.rig.faults["returns"], topics=self.TOPICS, app=app)
@@ -90,7 +90,6 @@ class Mirrors(Feature):
     def await_read(self, name: str) -> None:
         rig = self.rig
         rig.expect("M2", rig.await_backlog(name, 1000, 90), f"after 90 s, {name} lacks {rig.waiting().get(name)}")
-        rig.kill_client(name)
 
     def come_back(self) -> None:
         """The rotten mirror dies while it serves."""
