@@ -216,6 +216,23 @@ class JointViewChangeTest {
                 .noneMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() != 0);
     }
 
+    /** Its votes wait for the disk, and its peers expect an answer to theirs. */
+    @Test
+    void aNodeWithASlowSyncAnswersEnvelopesWithHeartbeats() {
+        group.createPartitions(MEMBERS);
+        trade(SECOND);
+        MemoryGroup.Host slow = group.hosts.get(LEADER);
+        slow.syncMicros = 140 * MILLISECOND;
+        var times = new ArrayList<Long>();
+        slow.sends = message -> !(message instanceof Heartbeat || message instanceof Envelope) || times.add(group.now);
+
+        trade(2 * SECOND);
+
+        assertThat(IntStream.range(1, times.size()).mapToLong(i -> times.get(i) - times.get(i - 1)))
+                .isNotEmpty()
+                .allMatch(gap -> gap < 60 * MILLISECOND);
+    }
+
     @Test
     void whereManyMembersPauseAPauseIsAllowedFor() {
         group.createPartitions(MEMBERS);

@@ -92,6 +92,10 @@ class KeptBehindTest {
         return host.replica.status().standing() == Standing.CURRENT;
     }
 
+    private static boolean isAway(MemoryGroup.Host host) {
+        return host.replica.status().hasSteppedDown();
+    }
+
     private void stepDown(MemoryGroup.Host host) {
         host.replica.setStoreFull(true);
         group.runUntil(() -> !isCurrent(host));
@@ -108,6 +112,9 @@ class KeptBehindTest {
         beginToLie();
 
         assertThatPublishingResumes();
+        // A node that is needed serves clients even while it is away, but it leads nothing and accuses nobody.
+        runUntil(() -> honest.stream().noneMatch(KeptBehindTest::isAway), 120 * SECOND);
+        assertThat(honest).noneMatch(KeptBehindTest::isAway);
     }
 
     /** Full answers to queries for history take a little over a second, as they do on a thin link. */

@@ -133,6 +133,20 @@ class UncertifiedDecisionTest {
         assertThat(isLoggedWhileOffered("desk")).isTrue();
     }
 
+    /** Their monotonic clocks stand still meanwhile, so only the dates show how old the decision is. */
+    @Test
+    void norAfterAllMachinesHaveBeenSuspended() {
+        revokeTheClerkAtOneNodeThatThenDies();
+        exchange.network = (_, _, sent) -> !proposesDecisions(sent);
+
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 100_000);
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+        exchange.network = (_, _, _) -> true;
+        exchange.runUntil(() -> node(1).height(LOG) == node(0).height(LOG));
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
+    }
+
     /** Topics do not wait for the governance log at first, or its leader could hold them all up. */
     @Test
     void norOnceItsCertificateIsOverdueThoughNobodyWasAway() {
