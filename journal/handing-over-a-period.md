@@ -99,7 +99,7 @@ The search itself spreads over the cores, and has no hot spot to remove: its lar
 and then the client's thread makes its P-256 key. None of those needs another.
 
 Loading the network's libraries and the signatures on two further threads, as a node does with the first, took a search of two messages from 3.06, 3.31, 3.41, 3.14 and 2.77 s to 2.62, 2.42, 2.45, 2.30 and 2.26 s.
-Those are five pairs in turn, without the cache, on the same crowded cores.
+Those are five pairs in turn, without the cache, on the same crowded cores. It has not been timed on calm cores or with a million messages, so it is kept as [a patch](a-search-that-loads-side-by-side.patch), and the product is as before.
 
 ## A full disk
 
