@@ -675,7 +675,7 @@ final class ProducerState {
                     });
         }
         requireNotLoggedAfterALostTakeover(batch);
-        return ids.beginRun(partition, position, runs.isEmpty(), run -> {
+        return ids.beginRun(producerId, Objects.requireNonNull(lastTopic), partition, position, runs.isEmpty(), run -> {
             run.tries.isMarked = batch.sender().mayLendItsNumbers() && mayTrimSoon;
             int end = batch.contents().size();
             long hash = hashOf(run, position, batch, index, end);

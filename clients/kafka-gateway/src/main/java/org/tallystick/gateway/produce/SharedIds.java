@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,6 +33,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -105,6 +107,7 @@ final class SharedIds {
     private final Executor thread;
     private final long halfLifeMillis;
     private final IdAllowances allowances;
+    private final IdPreferences preferences = new IdPreferences();
     private final Map<Id, Publisher> publishers = new HashMap<>();
 
     /** No list is empty. A partition's further IDs follow from its first, which is {@link #first} unless it is dated ahead. */
@@ -190,17 +193,23 @@ final class SharedIds {
      * @param begin stores the run and sends its first batch. Until then nobody else takes the ID
      */
     <T> CompletableFuture<T> beginRun(
+            long producerId,
+            Topic topic,
             TopicPartition partition,
             long position,
             boolean isNewcomer,
             Function<SequenceRun, CompletableFuture<T>> begin) {
-        Slot slot = choose(partition, isNewcomer);
+        if (isPastHalfLife(first) || isPastHalfLife(firstIn(partition))) {
+            renew();
+        }
+        Slot slot = preferred(partition, preferences.of(topic, producerId, isNewcomer))
+                .orElseGet(() -> choose(partition, isNewcomer));
         slot.waiting++;
         slot.usedAt = ++uses;
         return slot.takers
                 .then(() -> {
                     if (slot.isKept() || slot.handovers == RunSessions.MAX_HANDOVERS) {
-                        return beginRun(partition, position, isNewcomer, begin);
+                        return beginRun(producerId, topic, partition, position, isNewcomer, begin);
                     }
                     SequenceRun last = slot.holder;
                     CompletableFuture<Void> free = last == null
@@ -208,7 +217,7 @@ final class SharedIds {
                             : last.end().thenCompose(_ -> checkAgainstTheLog(partition, slot, last));
                     return free.thenCompose(_ -> {
                         if (slot.differsFromTheLog) {
-                            return beginRun(partition, position, isNewcomer, begin);
+                            return beginRun(producerId, topic, partition, position, isNewcomer, begin);
                         }
                         if (!slot.isUsable()) {
                             throw tryAgain();
@@ -256,10 +265,22 @@ final class SharedIds {
                 || all.stream().filter(Slot::isKept).count() < IdAllowances.LEAST / 2;
     }
 
-    private Slot choose(TopicPartition partition, boolean isNewcomer) {
-        if (isPastHalfLife(first) || isPastHalfLife(firstIn(partition))) {
-            renew();
+    /** It takes the ID from any producer that has borrowed it. The IDs before it use no row until somebody sends under them. */
+    private Optional<Slot> preferred(TopicPartition partition, OptionalInt place) {
+        if (place.isEmpty() || place.getAsInt() >= allowances.in(partition)) {
+            return Optional.empty();
         }
+        if (!slots.containsKey(partition)) {
+            startAfresh(partition, first);
+        }
+        List<Slot> all = Objects.requireNonNull(slots.get(partition));
+        while (all.size() <= place.getAsInt()) {
+            addTo(all);
+        }
+        return Optional.of(all.get(place.getAsInt())).filter(Slot::isUsable);
+    }
+
+    private Slot choose(TopicPartition partition, boolean isNewcomer) {
         List<Slot> all = slots.get(partition);
         if (all == null) {
             return startAfresh(partition, first);
@@ -279,7 +300,11 @@ final class SharedIds {
         if (all.size() >= allowed + MAX_REPLACEMENTS) {
             throw tryAgain();
         }
-        Id itsFirst = firstIn(partition);
+        return addTo(all);
+    }
+
+    private Slot addTo(List<Slot> all) {
+        Id itsFirst = all.getFirst().id;
         all.add(new Slot(new Id(itsFirst.instance + all.size(), itsFirst.expiresAtMillis)));
         return all.getLast();
     }
@@ -339,6 +364,7 @@ final class SharedIds {
         long now = nowMillis();
         first = newIdAt(now);
         allowances.forget();
+        preferences.forget();
         // An ID that is dated ahead keeps its row until true time has caught up, so it is not replaced before then.
         slots.values().removeIf(all -> isPastHalfLife(all.getFirst().id));
         publishers.keySet().stream()
