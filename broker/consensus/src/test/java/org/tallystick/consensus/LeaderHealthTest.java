@@ -39,7 +39,6 @@ class LeaderHealthTest {
     private final MemoryGroup.Host home = group.hosts.get(HOME);
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private long sequence;
-    private int publishers;
 
     LeaderHealthTest() {
         group.createPartitions(PARTITIONS);
@@ -356,57 +355,6 @@ class LeaderHealthTest {
         }
 
         assertThat(home.replica.status().leaderChanges()).isZero();
-    }
-
-    /** Were all its partitions given to the others, the fullest of those would be next. */
-    @Test
-    void theSlowestOfLeadersThatAreAllSlowIsNotAccused() {
-        long[] accused = accusations();
-        slowDownAllLeaders();
-        leader.sends = message -> !(message instanceof Proposal);
-        int partition = idlePartitionsOf(LEADER).getFirst();
-        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
-
-        tradeWithNewPublishers(6 * SECOND);
-
-        assertThat(accused[0]).isZero();
-        assertThat(home.height(partition))
-                .as("its timer has taken the partition from a leader that proposes nothing")
-                .isOne();
-    }
-
-    @Test
-    void aLeaderThatStillProposesNothingOnceTheOthersAreQuickAgainIsShunned() {
-        slowDownAllLeaders();
-        leader.sends = message -> !(message instanceof Proposal);
-        tradeWithNewPublishers(3 * SECOND);
-        assertThat(isShunned(LEADER)).isFalse();
-        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
-        trade(6 * SECOND);
-
-        group.submit(HOME, 0, 0, List.of(idlePartitionsOf(LEADER).getFirst()), new byte[1]);
-        trade(SECOND);
-
-        assertThat(isShunned(LEADER)).isTrue();
-    }
-
-    private void slowDownAllLeaders() {
-        group.hosts.forEach(host -> delay(host, 700 * MILLISECOND, (_, message) -> message instanceof Proposal));
-        tradeWithNewPublishers(3 * SECOND);
-    }
-
-    /** A publisher's later slices are timed only from the certificate of the one before. */
-    private void tradeWithNewPublishers(long micros) {
-        for (long end = group.now + micros; group.now < end; pass(200 * MILLISECOND)) {
-            publishers++;
-            for (int member = 0; member < MEMBERS; member++) {
-                for (int partition : BUSY) {
-                    group.hosts
-                            .get(member)
-                            .submit(group.firstSlices(member, partition, IntStream.of(publishers), new byte[1]));
-                }
-            }
-        }
     }
 
     /** Each time it is heard again just before it would be missed. */

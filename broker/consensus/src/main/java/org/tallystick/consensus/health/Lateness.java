@@ -144,11 +144,9 @@ public final class Lateness {
         // timers.
         long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
-        // An accusation would come hardly sooner than those, and load the others with all of the leader's partitions.
-        boolean isOverloaded = allowanceMicros > 2 * env.tuning().minPatienceMicros();
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
-            long lateness = account.isToBlame && !isOverloaded ? counted(account, account.oldestSliceMicros) : 0;
+            long lateness = account.isToBlame ? counted(account, account.oldestSliceMicros) : 0;
             long excess = Math.min(lateness, Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
