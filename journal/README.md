@@ -100,7 +100,7 @@ Read these first.
 | [turns-credits-and-first-messages](turns-credits-and-first-messages.md) | Each peer has one share of the replica, admission starves nobody, and a client leaves a frozen home before its first message. | Amended by [an-overload-in-which-moving-gains-nothing](an-overload-in-which-moving-gains-nothing.md) |
 | [an-overload-in-which-moving-gains-nothing](an-overload-in-which-moving-gains-nothing.md) | Guests wait as long as a node's own apps. It has the timelines of an overload, a freeze, spam and distance. | Holds |
 | [one-statement-for-many-partitions](one-statement-for-many-partitions.md) | A view change in O(1) would save 10 to 20 ms. It is designed and modelled, and not built. | Holds |
-| [narrow-lines](narrow-lines.md) | A rig for full networks, on which leaders are sentenced one after another. It has what was tried, and a patch. | Holds |
+| [narrow-lines](narrow-lines.md) | Two rigs for full networks, which show the collapse after a freeze. Seven changes were tried, and none cured it. | Holds |
 | [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Amended by [hedging](hedging.md) |
 | [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
 | [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |
