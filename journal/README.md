@@ -242,9 +242,10 @@ Read these first.
 
 | Page | What it records | State |
 |---|---|---|
+| [a-machine-against-its-targets](a-machine-against-its-targets.md) | Every target for what one machine carries, and for each miss its profile, its roofline and the designs that were tried. | Holds |
 | [the-hot-path-against-its-targets](the-hot-path-against-its-targets.md) | Every target of the rebuilt hot path, and for each miss its profile, its roofline and the designs that were tried. | Holds |
 | [old-controls-and-new](old-controls-and-new.md) | What real machines said of the rebuilt controls. Most targets are still missed there. | Holds |
-| [the-final-runs](the-final-runs.md) | Every run behind the present figures for one machine, with its command. | Holds |
+| [the-final-runs](the-final-runs.md) | Every run on one machine after the hot path was rebuilt, with its command. | Amended by [a-machine-against-its-targets](a-machine-against-its-targets.md) |
 | [earlier-changelog](earlier-changelog.md) | What the changelog said of two earlier releases, before it was cut to the steps of an upgrade. | A record |
 | [earlier-figures](earlier-figures.md) | The tables of results from before those runs. | **Superseded** by [the-final-runs](the-final-runs.md) |
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |

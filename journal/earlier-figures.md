@@ -1,6 +1,6 @@
 # Earlier figures
 
-These tables stood in [performance.md](../docs/performance.md) until [the final runs](the-final-runs.md) replaced them. Each result names its commit.
+These tables stood in [performance.md](../docs/performance.md) until [the final runs](the-final-runs.md) replaced them, or for the last section [later ones](a-machine-against-its-targets.md). Each result names its commit.
 Except where a row says otherwise, the benchmark's clients shared their checks of signatures.
 
 ## On separate machines
@@ -79,3 +79,51 @@ The other runs had their data on the disk.
 | `retention`, 20,000 | Disk use flat, and at most 1.6 times the payload | Flat, at 2.14 times | `187a5e7` | missed |
 | `backlog`, 20 GB | Half the speed of SHA-256 | 0.56 of it | `187a5e7` | met |
 | The gateway, 40,000, without shared checks | p99 at most 5 ms more | 5.1 ms more in the one quiet pair. These runs stand unjudged, since a fault in the benchmark made the checker fail them | `1ec1ee5` | missed |
+
+## With waves, against fd4d0370
+
+These are of `ba544d2fa`, or of `489570aa3` where marked \*. [The final runs](the-final-runs.md) has the method. The first table is `peak` at 50,000 a second, and its first two rows are the medians and ranges of three runs in turn.
+
+| | p50 in ms | p99 in ms | A node's CPU for a message, in µs | The clients' CPU for it, in µs |
+|---|---|---|---|---|
+| **Tallystick** | **19** (19 to 25) | **34** (34 to 61) | **44** (44 to 47) | **135** (135 to 141) |
+| `fd4d0370` | 28 (27 to 43) | 51 (50 to 87) | 59 (58 to 60) | 160 (158 to 161) |
+| Their ratio, and its target | 0.68 | 0.67, which misses 0.4 | 0.76, which misses 0.4 | 0.84, which misses 0.55 |
+| Tallystick\*, on a calm host, and twice on a busy one | 20; 30 and 61 | 36; 62 and 140 | 46; 50 and 53 | 140; 148 and 154 |
+| Kafka without syncs or TLS (`--target kafka`) | 424 | 831 | 54 | 259 |
+| `baseline` (`03082e8f`) | Never | Never: 2.25 million publishes failed | | |
+| The roofline | | | 14 to 20, in a skeleton | About 80, by estimate |
+
+| Run | Result | `fd4d0370` | Target | |
+|---|---|---|---|---|
+| `peak`: the highest rate with a p99 of 50 ms | 50,000. At 60,000 the p99 is 67 ms | Under 50,000 | 120,000, of a roofline of 160,000 | missed |
+| `peak` at 50,000 for 80 s, on disk\* | p99 1.7 s | 4 to 24 s | 50 ms | missed |
+| `peak --scale 0.06`, all 17,200 clients, checks not shared, on disk | p99 358 ms, and the clients take 1,414 µs | 375 ms and 1,357 µs | 0.2 and 0.7 of those | missed |
+| `quiet --scale 1`, checks not shared, on disk | p50 14 ms, and 0.85 cores a node | 14 ms and 1.1 cores | 0.6 and 0.45 of those | missed |
+| The same at 20 messages a second, with [later code](every-pass-over-a-message.md#a-quiet-node) on two busy hosts | 0.23 cores in the third minute, and 0.14 from the fourth on | | 0.1 | missed |
+| `firehose --scale 0.4`, all its clients | p50 16 ms, p99 27 ms and 16 µs. Kafka has 15, 233 and 33 | 18, 26 and 22 | 0.5 of Kafka's p50, and 0.35 of its CPU | missed |
+| `firehose` on 20 cores, checks not shared: the highest rate with a p99 of 100 ms | 125,000. Fabric-X's best is 65,000, at 418 ms | 75,000 | 200,000 | missed |
+| `large-beside-small`, unscaled\* | 1.3 times the calm p99 | 7 times | 2 times | met |
+| `peak-wan --scale 0.1`\* | p99 154 ms, or 1.3 times [the floor](../docs/guides/benchmarks.md#the-floor) | | 1.15 times | missed |
+| `peak --scale 0.2 --encrypted`, with [later code](a-second-replay.md#result) | 1.14 times the p99, 1.01 the nodes' CPU and 1.21 the clients' | | 1.3 times the p99 | met |
+
+These are [the rig of six cores](every-pass-over-a-message.md#runs-on-32-cores), with the p50 and p99 in ms from one step of 4 s.
+
+| Messages a second | 110,000 | 170,000 | 200,000 | 215,000 | Target |
+|---|---|---|---|---|---|
+| Two groups, as `--groups auto` proposes | 17, 34 | 48, 143 | 86, 189 | Falls behind | 250,000 at a p99 of 100 ms, missed |
+| One group (`groups=1`), with earlier code and no trimming | 26, 53 | Falls behind at 140,000 | | | 160,000, missed |
+
+These are the whole peak on separate machines, with eight of 4 cores for each member unless a row says otherwise.
+
+| Run | Result | `fd4d0370` | Target | |
+|---|---|---|---|---|
+| `peak`, twice | p50 54 and 49 ms, p99 190 and 147 ms, and 45 µs | 74 ms, 1.3 s and 53 µs, beside two swamped load machines | p99 50 ms | missed |
+| `pause`, twice: one frozen, and its return | The slowest message took 4.5 and 15.2 s | 6.5 s | 0.3 s | missed |
+| Two frozen, and their return | 3.4 and 16.5 s | 19.1 s | 0.3 s | missed |
+| `peak` with [41833d26b](where-the-time-goes.md), on hosts that took up to half of a machine | p50 164 ms, and p99 24 s. Acknowledgements had a p99 of 1.2 s | | p99 50 ms | missed |
+| `pause`, likewise | No publish failed. The p99 was 32 s, and some subscribers fell behind the retention | | 1 s | missed |
+| `peak` with [later code](where-the-time-goes.md#on-three-machines-of-8-cores-for-each-member), on three machines of 8 cores a member | Not held: 287,760 publishes failed. The tunnel was full, and three cores of eight were idle | | p99 60 ms | missed |
+| The same at half the rate | p50 120 ms, and p99 336 ms. 073fec630 had 103 and 342 ms. With two groups in a node, on busier hosts, the p99 was 3.8 s | | | |
+| `pause` there, at half the rate | It did not recover from the first freeze, and 138,935 publishes failed | | 1 s | missed |
+| One group of 8 cores a node, at the earlier `1c19f6bcf`, three times | A typical second's p99 is 78 ms at 25,000, and 106 at 50,000 | 90 and 359 ms | 100,000 at 60 ms | missed |

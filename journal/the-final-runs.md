@@ -1,6 +1,6 @@
 # The final runs on one machine
 
-These are all the runs behind [performance.md](../docs/performance.md#on-one-machine). None had a violation. None had a failed publish or an undelivered message, but for that of `baseline`.
+These are the runs behind the figures of `ba544d2fa` and `489570aa3` in [performance.md](../docs/performance.md#on-one-machine). None had a violation. None had a failed publish or an undelivered message, but for that of `baseline`.
 
 ## The machines
 

@@ -11,8 +11,8 @@ CURVES = [
     ("Fabric-X, packed", "#e0a030", [25, 50, 65], [89, 173, 418]),
 ]
 BARS = [
-    ("p99 in ms", [34, 27], [831, 233]),
-    ("A node's CPU for a message, in µs", [44, 16], [54, 33]),
+    ("p99 in ms", [40, 27], [831, 233]),
+    ("A node's CPU for a message, in µs", [49, 16], [54, 33]),
 ]
 SHAPES = ["50,000 a second\n6,000 partitions", "100,000 a second\n64 partitions"]
 
