@@ -182,7 +182,7 @@ Read these first.
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
 | [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Amended by [reading-a-backlog](reading-a-backlog.md) |
 | [reading-a-backlog](reading-a-backlog.md) | A backlog travels as cold history stores it, and the window grows with the round trip. | Holds |
-| [a-thousand-replicas](a-thousand-replicas.md) | 143 groups ran on one machine, through a freeze, new keys and outages. A start of all under load did not end in time. | Holds |
+| [a-thousand-replicas](a-thousand-replicas.md) | 143 groups ran on one machine, through a freeze, new keys and outages. The checker found no violation. A change of keys and a start of all are bound by its cores. | Holds |
 | [returns-against-their-targets](returns-against-their-targets.md) | Each target for backlogs and for size, what was tried for it, and why it is met or missed. | Holds |
 | [mirrors](mirrors.md) | Backlogs come from processes without a vote, whose word never counts. | Holds |
 | [refilling-a-store](refilling-a-store.md) | All peers refill a lost store at once, and buckets may be locked. | Holds |

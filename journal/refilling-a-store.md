@@ -34,13 +34,17 @@ So every repair of 2 to 6 MB began with a rest of 50 ms for having been idle. A 
 The host took cores away during the first run, so the pair overstates the gain. The second run's audit passed. **Over the whole run the target is still missed**, by its slow start. Probably that is the lanes, which rest seven times as long as they work until they find themselves behind.
 *A false alarm:* with the default `uploadSeconds` nothing at all was uploaded in the first 28 s. That is the rest which cold history gives any node after its start.
 
+*Wrong guess:* that a longer refill would outgrow its slow start. On the calm machine 2.6 GB took 34 s from the first upload, which is 78 MB/s. The first 100 MB took about 7 s, and later steps of 4 s brought from 110 to 595 MB.
+
 **What is left.** One thread checks and writes all repairs. A reply has at most 2 MiB, and a peer that reads it from its own distant store makes one request after another. A partition has one range under way.
 Four lanes upload, and each reads back what it has written.
 
 ## STORE-206
 
 The node had 1,700 MiB free on a volume of its own, and 2.4 GB to refill. With a working bucket its free space never fell below 1,330 MiB in two runs of about a minute, since what it fetched left again.
-With a store that was full after 245 MB, it went on fetching until 830 MiB were free, which is its reserve of 832. It then stopped asking, and was still running half a minute later. No run was followed to the end of the refill.
+With a store that was full after 245 MB, it went on fetching until 830 MiB were free, which is its reserve of 832. It then stopped asking, and was still running half a minute later.
+
+A later run was followed to its end, on two busy cores. With 1,700 MiB free, the node refilled 2,364 MB into MinIO in 74 s, and its free space never fell below 1,582 MiB. A subscriber then verified all of it through a mirror on that bucket.
 
 ## Buckets
 
