@@ -50,3 +50,10 @@ With three runnable threads for each core that took 7.8 s, and the failed run wa
 
 The ID now lives for 90 s, and the test sleeps until 100 s after the last expiry, as before. No assertion changed, and it takes a minute longer. A model that had not written the change checked it.
 The batch that must be late in its ID's life still is: the second gateway judges that by its own 600 s.
+
+## A freeze that came too late
+
+Two tests of `LateHeartbeatTest` failed in one run at a load of 280, since a heartbeat and an assignment were confirmed. Each sent its request behind a fetch that waits 4 s, made 500 round trips, and then froze the gateway.
+Those round trips took 1.4 and 1.8 s at a load of 220. If they and the signal take over 4 s, the gateway rightly answers before it is frozen. That is the likely cause, but the old test could not tell it from the bug.
+
+The tests were replaced. The fetch waits 30 s, the test asserts that no byte has come when the gateway is frozen, and it thaws the gateway only once the fetch's wait has ended, as before. The other assertions are the same.

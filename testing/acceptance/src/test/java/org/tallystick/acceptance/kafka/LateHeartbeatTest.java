@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
 
 /** An answer waits for those before it on its connection, and the gateway's claim can run out meanwhile. */
 @Tag("slow")
@@ -32,9 +35,12 @@ class LateHeartbeatTest {
     private static final short FETCH_VERSION = 11;
     private static final String GROUP = "billing";
 
+    /** Far longer than it takes to freeze the gateway, also on crowded cores. */
+    private static final Duration FROZEN_FETCH_WAIT = Duration.ofSeconds(30);
+
     /** The consumer would keep its partitions for another session, while the successor gives them to others. */
     @Test
-    void aReplacedGatewayDoesNotConfirmAHeartbeatThatWaitedBehindAFetch(@TempDir Path folder) throws IOException {
+    void aReplacedGatewayDoesNotConfirmAHeartbeatThatWaitedBehindAFetch(@TempDir Path folder) throws Exception {
         int port = GatewayRig.freePort();
         try (var rig = GatewayRig.withNodesInThisJvm(folder);
                 var first = rig.startGateway(port, rig.newProfile(0, "desk")).awaitOutput("ready:");
@@ -55,15 +61,16 @@ class LateHeartbeatTest {
                     .setGenerationId(joined.generationId());
             assertThat(ask(consumer, sync).errorCounts()).containsOnlyKeys(Errors.NONE);
 
-            consumer.send(RawKafkaClient.encode(longFetchOf(topic), FETCH_VERSION));
+            consumer.send(RawKafkaClient.encode(fetchOf(topic, FROZEN_FETCH_WAIT), FETCH_VERSION));
             consumer.send(RawKafkaClient.encode(heartbeat, GROUP_VERSION));
             // These round trips let the gateway get to the heartbeat that waits.
             for (int n = 0; n < 500; n++) {
                 assertThat(ask(other, heartbeat).errorCounts()).containsOnlyKeys(Errors.NONE);
             }
-            first.signal("STOP");
+            Instant fetchEndsBy = freezeUnanswered(first, socket);
             try (var _ = rig.startGateway(GatewayRig.freePort(), folder.resolve("desk.profile"))
                     .awaitOutput("ready:")) {
+                Thread.sleep(Duration.between(Instant.now(), fetchEndsBy));
                 first.signal("CONT");
                 consumer.receive();
 
@@ -75,7 +82,7 @@ class LateHeartbeatTest {
 
     /** The consumer would begin to read partitions that the successor has given to others. */
     @Test
-    void norDoesItGiveOutAnAssignmentThatWaitedThere(@TempDir Path folder) throws IOException {
+    void norDoesItGiveOutAnAssignmentThatWaitedThere(@TempDir Path folder) throws Exception {
         int port = GatewayRig.freePort();
         try (var rig = GatewayRig.withNodesInThisJvm(folder);
                 var first = rig.startGateway(port, rig.newProfile(0, "desk")).awaitOutput("ready:");
@@ -85,15 +92,16 @@ class LateHeartbeatTest {
             socket.setTcpNoDelay(true);
             String topic = rig.topic(1);
             SyncGroupRequestData sync = syncAfter(ask(consumer, join()));
-            consumer.send(RawKafkaClient.encode(longFetchOf(topic), FETCH_VERSION));
+            consumer.send(RawKafkaClient.encode(fetchOf(topic, FROZEN_FETCH_WAIT), FETCH_VERSION));
             consumer.send(RawKafkaClient.encode(sync, GROUP_VERSION));
             for (int n = 0; n < 500; n++) {
                 assertThat(ask(other, sync).errorCounts()).containsOnlyKeys(Errors.NONE);
             }
-            first.signal("STOP");
+            Instant fetchEndsBy = freezeUnanswered(first, socket);
 
             try (var _ = rig.startGateway(GatewayRig.freePort(), folder.resolve("desk.profile"))
                     .awaitOutput("ready:")) {
+                Thread.sleep(Duration.between(Instant.now(), fetchEndsBy));
                 first.signal("CONT");
                 consumer.receive();
                 assertThat(outcomeOrHangUp(consumer, sync))
@@ -112,12 +120,21 @@ class LateHeartbeatTest {
             String topic = rig.topic(1);
             SyncGroupRequestData sync = syncAfter(ask(consumer, join().setSessionTimeoutMs(2_000)));
 
-            consumer.send(RawKafkaClient.encode(longFetchOf(topic), FETCH_VERSION));
+            consumer.send(RawKafkaClient.encode(fetchOf(topic, Duration.ofSeconds(4)), FETCH_VERSION));
             consumer.send(RawKafkaClient.encode(sync, GROUP_VERSION));
 
             consumer.receive();
             assertThat(outcomeOrHangUp(consumer, sync)).isEqualTo("UNKNOWN_MEMBER_ID");
         }
+    }
+
+    /** Returns when the fetch's wait has surely ended. A gateway that thaws after that answers at once, before it hears of a successor. */
+    private static Instant freezeUnanswered(TallyProcess gateway, Socket consumer) throws IOException {
+        gateway.signal("STOP");
+        assertThat(consumer.getInputStream().available())
+                .as("bytes answered before the freeze")
+                .isZero();
+        return Instant.now().plus(FROZEN_FETCH_WAIT);
     }
 
     private static SyncGroupRequestData syncAfter(AbstractResponse answer) {
@@ -151,11 +168,10 @@ class LateHeartbeatTest {
         return join;
     }
 
-    /** Its wait ends before a successor can have taken over. */
-    private static FetchRequestData longFetchOf(String emptyTopic) {
+    private static FetchRequestData fetchOf(String emptyTopic, Duration wait) {
         return new FetchRequestData()
                 .setMinBytes(1)
-                .setMaxWaitMs(4_000)
+                .setMaxWaitMs((int) wait.toMillis())
                 .setTopics(List.of(new FetchTopic()
                         .setTopic(emptyTopic)
                         .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(999)))));
