@@ -78,3 +78,8 @@ no node of `GatewayTest` stepped down at either priority.
 | `KafkajsThroughFaultsTest`, `GovernanceTest` and the marked test of GW-402 | Read them, and ran each once on crowded cores | No failure. Two of kafkajs's stories allow a request 2.5 s, so a longer stall of the nodes could change their outcome. |
 
 [CI-1603](bugs/bug-ci-1603.md) can still happen if most nodes are starved for seconds. The next failure of any of these will leave its logs.
+
+## Fewer jobs in CI
+
+The widths above were chosen on an AMD EPYC. On 32 cores of an older Xeon, jobs took 1.6 times as long, the load rose to between 220 and 310, and [tests on real nodes failed by chance](checks/tests-that-fail-by-chance.md#a-freeze-that-came-too-late).
+More jobs than that gain nothing once the cores are full. So `.ci/run` runs 18 and 7 at once in place of 24 and 8. No test's limit changed. A developer's `./check --full` keeps the wider queues, whose crowding has found real bugs.
