@@ -57,3 +57,9 @@ Two tests of `LateHeartbeatTest` failed in one run at a load of 280, since a hea
 Those round trips took 1.4 and 1.8 s at a load of 220. If they and the signal take over 4 s, the gateway rightly answers before it is frozen. That is the likely cause, but the old test could not tell it from the bug.
 
 The tests were replaced. The fetch waits 30 s, the test asserts that no byte has come when the gateway is frozen, and it thaws the gateway only once the fetch's wait has ended, as before. The other assertions are the same.
+
+## A member that had stepped down
+
+In the same run, a test of `LostRunsTest` failed in the rig's wait for every member to have trimmed. The log shows that the member had stepped down for want of CPU half a second before, and such a node answers no client.
+The rig asked that member alone, and took its `UNAVAILABLE` for the end. It now goes on waiting, within the same limit and for the same condition.
+Nodes stepped down in 81 jobs of that run. A node with almost no load gains nothing by turning clients away, but only one that the quorum needs keeps them. That rule was not changed.
