@@ -57,6 +57,7 @@ Two tests of `LateHeartbeatTest` failed in one run at a load of 280, since a hea
 Those round trips took 1.4 and 1.8 s at a load of 220. If they and the signal take over 4 s, the gateway rightly answers before it is frozen. That is the likely cause, but the old test could not tell it from the bug.
 
 The tests were replaced. The fetch waits 30 s, the test asserts that no byte has come when the gateway is frozen, and it thaws the gateway only once the fetch's wait has ended, as before. The other assertions are the same.
+A model that had not written them found them as strict. With the claim's last check taken out, the test of the heartbeat fails. That of the assignment passes then, in its old form as in its new one, so it does not test that check.
 
 ## A member that had stepped down
 
