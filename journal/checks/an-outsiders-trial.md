@@ -1,6 +1,6 @@
 # An outsider's trial of guests and disputes
 
-A model that had written none of this code used the release of 0433b73d7, unpacked outside the checkout. It wrote [the script](an-outsiders-trial.sh) from the guides and the commands' help, before it read any code.
+A model that had written none of this code used the release of 0433b73d7, unpacked outside the checkout. It wrote [the script](an-outsiders-trial.sh) from the guides and the commands' help, before it read any code. A [second trial](#a-second-trial-on-four-cores) has since added to it.
 Then it read the code, and tried to break guests on five more node processes with two groups.
 
 ## The trial
@@ -73,3 +73,41 @@ It still does not check reading against the expiry, which only a story does.
 - A gateway still lists and describes an expired guest's former topics to it, from its last copy. It serves no record or offset. That has [since been mended](../bugs/topics-of-an-expired-guest.md).
 - A guest can make a shared gateway unready once its claim has been held, if anything of its own then keeps the claim from being written. That was not tried.
 - Not tried: a recovery, a cluster of gateways, hundreds of guests, and nodes of two releases.
+
+## A second trial, on four cores
+
+Another model that had built none of it repeated the trial with the release of c46e41410, which has the two fixes of what a node signs for a period. (That hash is from before the fixes were rebased.)
+It read the guides, the reference, the launcher and this journal, and none of the Java or JavaScript. It checked the script against the guides, and no command had to change. Then it added to the script:
+
+- timed searches with and without `tally cache`, and the JavaScript package, installed from the release without a registry;
+- a wait until the *whole* period has expired, with a retention of 4 minutes, so that the trial fits into 13;
+- five more things that the guest must not do, and its revocation;
+- a message in `north-port.berths`. That topic was empty before, so a guest's `subscribe --max 1` would have exited 1 there even if it had been allowed.
+
+The four nodes and every command shared four cores of a 2.8 GHz Xeon. The machine's other 28 cores were crowded, at a load of 124 to 148 during the searches. There was one run, of 763 s, and 157 of its 158 checks passed.
+
+| What was asked | What was seen |
+|---|---|
+| Admit a guest who can reach nothing else | It published and read where it had the grant. 19 other commands were refused before the changes of keys, and again after them, each within 2 s. Every reason was read, and none was a timeout. A hidden topic got the same words as one that does not exist. |
+| Find one payment among a million | All 12 searches found it. **None took under 3 s.** |
+| Hand over a period | One command exported the million in 10.5 s. Anchoring took 5.7 s. |
+| Verify both after three changes of keys and the end of their retention | All eight partitions were empty 394 s after the last payment, and the roster was of epoch 3. The receipt and the period were `NOT CONCLUSIVE` until `tally anchor` renewed them, in 5.5 s. With every node stopped, they were `VALID` and `WHOLE`, with 1,000,000 rows of CSV in 14.6 s. |
+| The same with the JavaScript package | It called the receipt, the eight exports and the period valid and conclusive, and an app of four lines got the payment's text. The period took it 48 s, where `tally verify` took 4.3. |
+
+A receipt that had never been anchored was refused by `anchor`, and both verifiers exited 3 for it. With one export removed, both exited 1 and named its offsets.
+
+| `find --key`, a million of 1 KB | Seconds, five pairs in turn | Median | The command's own CPU seconds | The four cores were busy |
+|---|---|---|---|---|
+| Without `tally cache` | 10.5, 11.4, 9.5, 9.7, 10.4 | 10.4 | 22.3 to 24.1 | 78% to 81% |
+| With it | 7.7, 8.0, 7.0, 7.5, 12.0 | 7.7 | 16.4 to 18.2 | 82% to 84%, and 93% in the last |
+
+Just before the searches, the cores were 11% busy. The nodes had the cache in both rows. The last search used no more CPU than the others, so something else ran on those cores, which was not traced.
+At 16 CPU seconds or more, the command could not have met 3 s on four such cores even if it had been alone on them. The target has been met only [on 16 quiet cores with the cache](../handing-over-a-period.md#again-on-quiet-cores), and this trial does not confirm that.
+
+### What failed, or was rough
+
+- The one failed check was the script's mistake. `tally subscribe --since 15m --only-member customs` exited 1 after 1.2 s, with "No quorum of members said what time it is, so nothing was done. In place of an age, give a time such as 2027-01-31T09:00:00Z."
+  The pattern had a capital G. It is corrected, and the script was not run again. The message does not say that `--only-member` is why no quorum answered.
+- disputes.md does not mention `tally cache`, which saved a quarter of a search. Making the cache took 48 s, where the command says about half a minute.
+- Nodes on one machine warn that the port for metrics is taken, and run on.
+- Not tried: a guest through a gateway or a mirror, a guest's expiry, changes of authority keys, `export --follow`, `ReceiptStream`, and the verifier's page. No member lied, so the two fixes were only seen not to break an honest export.
