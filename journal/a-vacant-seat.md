@@ -95,6 +95,6 @@ The promise check's `resizes` grows four members to ten and lets six leave, with
 `admits_cold` had failed at its last step, because newcomers' apps may not read its encrypted topics. A founder's app now reads each newcomer's node alone. With `seed=70804 steps=nowhere+restarting`, from four members to six, **it passed**:
 238,118 publishes were acknowledged and 582,636 messages read back. The load average reached 260, the longest wait was 48 s, and impatient publishers gave up on 15,767 sends.
 
-Still to be run are `admits_cold seed=70804` and `resizes seed=74616` in full, and a leave with mirrors, guests or an offline vote on real processes. No run that passed had both a recovery and a leave.
+Still to be run are `admits_cold seed=70804` and `resizes seed=74616` in full, and a leave with mirrors, guests or an offline vote on real processes. No run that passed had both a recovery and a leave. [A later check](checks/the-promise-check-with-resizes-and-mirrors.md) ran all of that but `admits_cold`.
 
 The demo got a step, since it has five members running and one proven liar at just the right moment. The whole tour took 31 s on the crowded machine.

@@ -110,6 +110,6 @@ Three seeds, 700546, 700555 and 700566, failed `PROGRESS` with `--resizes --mixe
 - The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
 - **A period's proof can hide messages once a key of its epoch has leaked.** The second reading traced that. It has [since been mended](bugs/a-period-that-hid-messages.md).
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
-- `tally recover` has not been run across a leave on real folders. The simulator runs the same planner, but not the files.
+- `tally recover` has since [been run across a leave](checks/forking-the-leave.md#5-a-recovery-across-a-leave) on real folders. Its refusal does not say that a signer has left.
 - A vacant seat has no limit in `DiskShares`, so that what its apps had under way can be inherited. No test reaches that.
 - No simulated group is added after a resize, and no simulated liar lies to a candidate.

@@ -89,3 +89,5 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [reading-the-late-member](reading-the-late-member.md) | Stepping down and held votes: two liars could keep named publishers from starting |
 | [reading-the-sources](reading-the-sources.md) | A second reader of the recovery's sources and the rules of resuming at c92fc8c7e, with seven finds. |
 | [three-seeds-that-stood-still](three-seeds-that-stood-still.md) | Why three seeds with resizes made no progress, three invariants that leaves had emptied, and leavers that vouch for a base |
+| [forking-the-leave](forking-the-leave.md) | The leaver's fork on real processes, without its cure and with it, and three further attempts that held. |
+| [the-promise-check-with-resizes-and-mirrors](the-promise-check-with-resizes-and-mirrors.md) | The promise check with groups, distance, liars, resizes and mirrors at once, from 4 to 10 members and back, and across the upgrade from 073fec630. |

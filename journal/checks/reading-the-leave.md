@@ -95,6 +95,8 @@ Mirrors, cold history, candidates, the gateway, `RecoveryFolder`, the catalog's 
 
 ## What should be tried on real processes
 
+Points 1, 3, 5 and 6 [have since been run](forking-the-leave.md).
+
 1. Finding 1, from 7 to 6 and from 10 to 9, before and after its cure. Hold the ATTESTs back across the enactment. Then do it with a wiped disk, and compare the receipt with what is delivered.
 2. Finding 2, with two nodes paused for a moment at a period's end, and the file given to `tally verify` and the page.
 3. Start a leaver's node from a copy of its folder from before the leave, beside one liar. Point at those two a client with the old roster, a guest's gateway, a mirror, and a node that has lost its disk and its roster.
