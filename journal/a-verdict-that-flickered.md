@@ -51,6 +51,26 @@ These are single runs of b87fc61e7 with probes, pinned on 32 cores. **The two bu
 
 In neither run with the cure was a verdict taken back in a freeze. The runs before it did not log verdicts, so that they flickered there is inferred from the wait of one period.
 
+## Three runs in turn
+
+073fec630 and 1e50874fa ran in turn on one machine, without probes. No run had a violation or a failed publish, and no log was read back.
+
+| In ms | 073fec630 | 1e50874fa | Ratio of the medians |
+|---|---|---|---|
+| The slowest with one frozen | 2,064, 3,752, 2,040 | 332, 522, 305 | 0.16 |
+| At its return | 1,114, 889, 815 | 307, 291, 377 | 0.35 |
+| With two frozen | 2,097, 4,325, 1,294 | 371, 489, 565 | 0.23 |
+| At their return | 1,622, 1,483, 1,548 | 369, 328, 508 | 0.24 |
+| The whole run's p99 | 212, 180, 184 | 139, 185, 199 | 1.01 |
+| The calm p99 | 186, 62, 51 | 61, 57, 49 | 0.92 |
+| Other traffic's p99 with one frozen; after it | 196, 86, 104; 276, 293, 244 | 62, 219, 97; 216, 293, 317 | |
+| With two frozen; after them | 174, 224, 138; 234, 217, 246 | 135, 214, 181; 178, 187, 250 | |
+| Until the two are level | 3,040, 2,904, 2,884 | 3,625, 3,634, 3,680 | 1.25 |
+| Seconds that the machine waited for its host | 31, 18, 2 | 10, 37, 5 | |
+
+So the code is back where [af19d3328 was](turns-credits-and-first-messages.md#three-runs-in-turn), and no better. **The gain over 073fec630 is in the slowest messages only, and the p99 is the same.** The cure was not run in turn with the code just before it.
+Each second's p99 in the worst new run, from 24 s on, with freezes from 26 to 30 and from 38 to 42: 31 49 211 78 31 60 187 249 60 48 35 50 49 77 426 40 69 65 322 147 151 72 42 57 39 54 47 51 46 48 48 30 59.
+
 ## What is left
 
 - **The freeze is now the clients' time.** Both members were given up after 118 ms. The slowest publishers had been told after 70 to 90 ms, but moved only after 250, and then took 200 ms more. About 5,700 clients move within half a second, on a generator that has no core to spare.

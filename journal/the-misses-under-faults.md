@@ -3,13 +3,13 @@
 The aim was that a failure at the peak costs 300 ms, and that no overload feeds itself. **Three of the eleven targets are met, each in a single run, and the rest are missed.** This page gives each its latest figure, and points to its timeline, its cause and the designs that were tried.
 
 A figure is the slowest delivery in `tools/fault-run NAME`, on 32 pinned cores with data in memory, unless it says otherwise. The *lane* is 16 shared cores at 0.4 of the rate. "About" a commit means a build close to it that was not committed by itself.
-The targets ask for the median of three runs in turn with 073fec630. **Only `pause-long` has had that, [at af19d3328](turns-credits-and-first-messages.md#three-runs-in-turn), and no case has been run on the final code.**
+The targets ask for the median of three runs in turn with 073fec630. **Only `pause-long` has had that, and no other case has been run on the final code.**
 
 ## The figures
 
 | Case | Target | 073fec630 or older | Latest | Commit and runs | |
 |---|---|---|---|---|---|
-| `pause-long`: one frozen; its return; two; theirs | 300 ms | 1,892; 963; 1,532; 1,556 | 346; 348; 532; 635 ms | b87fc61e7 with d4bb6c328's cure, [one](a-verdict-that-flickered.md#results). One more, on a busy host, took 6.3 s. The older figures are medians of three | missed |
+| `pause-long`: one frozen; its return; two; theirs | 300 ms | 2,064; 889; 2,097; 1,548 ms | 332; 307; 489; 369 ms, and 565 at worst | 1e50874fa, [medians of three in turn](a-verdict-that-flickered.md#three-runs-in-turn). [An earlier run](a-verdict-that-flickered.md#results) on a busy host took 6.3 s | missed |
 | `return`: in the freeze; at the return; level after | 300 ms; 20 s | 3.2 to 6.2 s | 741; 688 ms; 11.6 s | About ca57c6b37, one on a busy host | missed, but level in time |
 | `bare`: in the freeze; at the return | 600 ms | 3.3 s | 3.0; 2.9 s | The same | missed |
 | `many-hour` | 350 ms | 0.55 to 0.8 s | 324 ms with one frozen, and 276 with two. The returns were not recorded | Between c99def22f and c9130b833, one on the lane | not measured as stated |
@@ -19,7 +19,7 @@ The targets ask for the median of three runs in turn with 073fec630. **Only `pau
 | `power` | 4 s | 7.7 s | 7 to 8 s | About b6c00cf8a, runs not counted | missed |
 | `outage` | 3 s | 1.5 s in this case, and up to 19 s in others | 1.9 s | Shortly before af19d3328, one | met, as it was before |
 | A firewall that forgets | 2 s | 22 to 26 s | 1.4 s | About b6c00cf8a, one with four nodes and `nft` | met |
-| Other traffic's p99, against the calm | 1.5 times | 2 to 10 times | 1.1 and 1.6 times in the freezes, and 4.9 and 2.6 after them | As `pause-long`. The other five cases were not judged | missed |
+| Other traffic's p99, against the calm | 1.5 times | 2 to 10 times | 1.7 and 3.2 times in the freezes, and 5.1 and 3.3 after them, which is no better than 073fec630 | As `pause-long`. The other five cases were not judged | missed |
 | `overload-twice` | 90% of capacity | Not judged | 195,000 a second in the worst 4 s, and 199,000 on average | About c9130b833, one, with [rules that are gone](an-overload-in-which-moving-gains-nothing.md#what-was-taken-out-again) | met, but it was only 1.5 times the capacity |
 
 ## Each miss
