@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import org.tallystick.ledger.governance.Catalog;
 
 /**
  * Asks the replica how high a partition must be certified before this node may say that it holds nothing more.
@@ -58,6 +60,21 @@ final class OwedHeights {
         }
         waitingForMany.add(onHeights);
         askReplica();
+    }
+
+    /**
+     * Like {@link #askWithoutWaiting}, but it waits a while for what is owed in the governance log. It tells whether all of that has been
+     * announced.
+     */
+    void askWithDecisions(List<Integer> partitions, BiConsumer<IntToLongFunction, Boolean> onHeights) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        waiting.computeIfAbsent(log, _ -> new ArrayList<>(0));
+        askWithoutWaiting(
+                partitions,
+                owed -> awaitCertificate(
+                        log,
+                        owed.applyAsLong(log),
+                        decisions -> onHeights.accept(owed, decisions <= shard.heights.of(log))));
     }
 
     private void askReplica() {

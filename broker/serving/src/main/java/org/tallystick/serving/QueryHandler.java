@@ -319,15 +319,18 @@ final class QueryHandler {
             fail(query.id(), 0, QueryError.BUSY);
         } else {
             isAwaitingEnds = true;
-            shard.owedHeights.askWithoutWaiting(hosted, owed -> {
+            shard.owedHeights.askWithDecisions(hosted, (owed, hasDecisions) -> {
                 isAwaitingEnds = false;
                 session.quota.release(bytes);
                 List<Long> heights = hosted.stream()
                         .map(partition -> Math.max(shard.heights.of(partition), owed.applyAsLong(partition)))
                         .toList();
+                // A growth that this node has attested may be taking messages in another group, whose word nobody would miss.
+                boolean knowsEveryPartition =
+                        hasDecisions && shard.placements.of(query.topic()).equals(topic.placements());
                 if (session.isRevoked() || !hosted.stream().allMatch(session::mayRead)) {
                     fail(query.id(), 0, QueryError.FORBIDDEN);
-                } else if (!shard.mayAnswer() || heights.contains(Long.MAX_VALUE)) {
+                } else if (!shard.mayAnswer() || heights.contains(Long.MAX_VALUE) || !knowsEveryPartition) {
                     fail(query.id(), 0, QueryError.UNAVAILABLE);
                 } else {
                     var draft =

@@ -10,6 +10,8 @@ import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
@@ -232,6 +234,50 @@ class QueryHandlerTest {
         assertThat(client.received(ToClient.Failed.class))
                 .extracting(ToClient.Failed::problem)
                 .containsExactly(QueryError.BUSY, QueryError.UNKNOWN_PARTITION, QueryError.UNAVAILABLE);
+    }
+
+    @Test
+    void noWordLeavesOutAGrowthThatTheNodeHasAttested() {
+        String topic = "member-0.cargo";
+        node.createTopic(topic, 8);
+        node.govern(node.bank, new GrowTopic(topic, 9));
+        node.syncAndRun();
+        node.heightsOwed.put(Catalog.GOVERNANCE_PARTITION, node.height(Catalog.GOVERNANCE_PARTITION) + 1);
+        client.ask(new ToNode.EndsQuery(1, topic, Accumulator.EMPTY_ROOT));
+        node.runFor(30_000);
+        client.ask(new ToNode.EndsQuery(2, topic, Accumulator.EMPTY_ROOT));
+        node.run();
+        node.placeTopics();
+        node.syncAndRun();
+        client.ask(new ToNode.EndsQuery(3, topic, Accumulator.EMPTY_ROOT));
+        node.run();
+
+        assertThat(client.received(ToClient.Ends.class))
+                .extracting(answer -> answer.ends().partitionCount())
+                .containsExactly(9);
+        assertThat(client.received(ToClient.Failed.class))
+                .extracting(ToClient.Failed::problem)
+                .containsExactly(QueryError.UNAVAILABLE, QueryError.UNAVAILABLE);
+    }
+
+    @Test
+    void aWordWaitsForOtherDecisionsAndIsWithheldIfThoseMayBeForgotten() {
+        node.heightsOwed.put(Catalog.GOVERNANCE_PARTITION, node.height(Catalog.GOVERNANCE_PARTITION) + 1);
+        client.ask(new ToNode.EndsQuery(1, "cargo", Accumulator.EMPTY_ROOT));
+        node.run();
+        assertThat(client.received(ToClient.Answer.class)).isEmpty();
+
+        node.createTopic("berths", 1);
+        node.syncAndRun();
+        node.heightsOwed.put(Catalog.GOVERNANCE_PARTITION, Long.MAX_VALUE);
+        client.ask(new ToNode.EndsQuery(2, "cargo", Accumulator.EMPTY_ROOT));
+        node.run();
+
+        assertThat(client.received(ToClient.Ends.class))
+                .extracting(ToClient.Ends::id)
+                .containsExactly(1L);
+        assertThat(client.received(ToClient.Failed.class))
+                .containsExactly(new ToClient.Failed(2, 0, QueryError.UNAVAILABLE));
     }
 
     /** CORE-1404. */
