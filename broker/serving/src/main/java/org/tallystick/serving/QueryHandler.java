@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.TopicEnds;
+import org.tallystick.ledger.proof.WordCount;
 import org.tallystick.ledger.wire.KeyRefusal;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -303,8 +304,29 @@ final class QueryHandler {
         return isSure ? new ToClient.Heads(query.id(), heights) : new ToClient.UnsureHeads(query.id(), heights);
     }
 
-    /** The date is read first, so the heights cover all that had been attested by then. */
+    /**
+     * A newcomer has attested nothing of the generation before, and {@link WordCount} does not count it among those who may lack a batch of
+     * that. So it gives no word until it has every rekey checkpoint.
+     */
     void answer(ToNode.EndsQuery query) {
+        if (!shard.mayLackWhatItInherits || isAwaitingEnds) {
+            giveWord(query);
+            return;
+        }
+        isAwaitingEnds = true;
+        shard.host.withReplica(replica -> {
+            boolean lacksAny = replica.gauges().partitionsAwaitingRekeyCheckpoint() > 0;
+            shard.thread.execute(() -> {
+                isAwaitingEnds = false;
+                shard.mayLackWhatItInherits &= lacksAny;
+                giveWord(query);
+                shard.settle();
+            });
+        });
+    }
+
+    /** The date is read first, so the heights cover all that had been attested by then. */
+    private void giveWord(ToNode.EndsQuery query) {
         long dateMillis = Math.max(0, shard.host.dateMillis());
         var topic = new TopicLayout.Bare(shard.placements.of(query.topic()));
         List<Integer> hosted = topic.placements().stream()
@@ -315,6 +337,8 @@ final class QueryHandler {
         long bytes = MemoryQuotas.SUBSCRIPTION_BYTES + (long) MemoryQuotas.ASKED_PARTITION_BYTES * hosted.size();
         if (topic.placements().isEmpty() || !session.mayKnowOf(query.topic(), Right.READ)) {
             fail(query.id(), 0, QueryError.UNKNOWN_PARTITION);
+        } else if (shard.mayLackWhatItInherits) {
+            fail(query.id(), 0, QueryError.UNAVAILABLE);
         } else if (isAwaitingEnds || !session.quota.tryTake(bytes)) {
             fail(query.id(), 0, QueryError.BUSY);
         } else {
@@ -325,7 +349,8 @@ final class QueryHandler {
                 List<Long> heights = hosted.stream()
                         .map(partition -> Math.max(shard.heights.of(partition), owed.applyAsLong(partition)))
                         .toList();
-                // A growth that this node has attested may be taking messages in another group, whose word nobody would miss.
+                // A growth that this node has attested may be taking messages in another group, whose word nobody would
+                // miss.
                 boolean knowsEveryPartition =
                         hasDecisions && shard.placements.of(query.topic()).equals(topic.placements());
                 if (session.isRevoked() || !hosted.stream().allMatch(session::mayRead)) {

@@ -100,6 +100,7 @@ public final class Serving {
                     threads.size())));
         }
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovered.recovery());
+        mailboxes.forEach(mailbox -> mailbox.shard.mayLackWhatItInherits = seat.isNew());
     }
 
     /** The shard that runs on the thread with this index. */

@@ -63,6 +63,9 @@ public final class Shard {
     /** Those with a subscription that waits for that height to rise. */
     final Set<Subscriptions> awaitingDecisions = new LinkedHashSet<>();
 
+    /** The node's seat is new in this generation, and it has not been seen to hold every rekey checkpoint. */
+    boolean mayLackWhatItInherits;
+
     Standing standing = Standing.CATCHING_UP;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;

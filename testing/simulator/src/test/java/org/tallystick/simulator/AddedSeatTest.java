@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
@@ -19,8 +20,11 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.simulator.app.EndsAsker;
 import org.tallystick.simulator.app.GovernanceApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
@@ -227,6 +231,36 @@ class AddedSeatTest {
         heal.run();
 
         exchange.runUntil(desk.publish(created.getFirst(), 0, "release 4711", 10)::isAcknowledged);
+    }
+
+    /** A liar that keeps the last ATTEST to itself could have acknowledged that batch. */
+    @Test
+    void aNewcomerGivesNoWordOnATopicsEndBeforeItHoldsWhatTheOldQuorumHadCommitted() {
+        Runnable attest = exchange.network().block((_, _, message) -> isVoteOnReleases(Phase.ATTEST, message));
+        Publication release = publish("release 4711");
+        exchange.runFor(3 * SECOND);
+        Runnable propose = exchange.network().block((_, _, message) -> proposesReleases(message));
+        attest.run();
+        addASeat();
+        exchange.runFor(5 * SECOND);
+
+        assertThat(wordOnReleases(0)).containsExactly(1L);
+        assertThat(wordOnReleases(4)).isEmpty();
+
+        propose.run();
+        exchange.runUntil(() -> release.isAcknowledged() && members.isDoneEverywhere());
+
+        assertThat(wordOnReleases(4)).containsExactly(exchange.member(0).height(RELEASES));
+    }
+
+    private List<Long> wordOnReleases(int member) {
+        var answers = new ArrayList<ToClient>();
+        AppId auditor = exchange.newApp(0, "auditor").credential().app();
+        EndsAsker.ask(releases, exchange.context(), auditor, member, answers::add);
+        exchange.runUntil(() -> answers.stream().anyMatch(ToClient.Answer.class::isInstance));
+        return answers.stream()
+                .flatMap(answer -> answer instanceof ToClient.Ends said ? said.ends().heights().stream() : Stream.of())
+                .toList();
     }
 
     @Test

@@ -18,6 +18,13 @@ public record Seat(Roster roster, int groupId, int member) {
         return roster.generation();
     }
 
+    /** True if the present generation began by adding this seat. */
+    public boolean isNew() {
+        int firstEpoch = generation().firstEpoch();
+        return firstEpoch > 0
+                && !roster.seatHistory().generationIn(firstEpoch - 1).hasSeat(member);
+    }
+
     /** True if that roster is of a later generation. */
     public boolean isOutgrownBy(Roster other) {
         return other.generation().number() > generation().number();

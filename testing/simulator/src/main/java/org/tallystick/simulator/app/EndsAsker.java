@@ -2,6 +2,7 @@ package org.tallystick.simulator.app;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.TopicEnds;
@@ -50,11 +51,16 @@ public final class EndsAsker {
     public static void ask(Topic topic, GroupContext group, AppId reader) {
         var asker = new EndsAsker(topic, group);
         for (int member : group.members()) {
-            var connection = new SimulatedConnection(group, reader, member, new AnswerTap(asker::onAnswer));
-            connection.send(new ToNode.EndsQuery(
-                    1, topic.name(), group.founders().roster().exchange()));
-            group.world().after(STAY_MICROS, connection::close);
+            ask(topic, group, reader, member, asker::onAnswer);
         }
+    }
+
+    /** Asks one member, and judges nothing. */
+    public static void ask(Topic topic, GroupContext group, AppId reader, int member, Consumer<ToClient> answers) {
+        var connection = new SimulatedConnection(group, reader, member, new AnswerTap(answers));
+        connection.send(
+                new ToNode.EndsQuery(1, topic.name(), group.founders().roster().exchange()));
+        group.world().after(STAY_MICROS, connection::close);
     }
 
     /** A node with an earlier roster may be a retired one, which a period's verifier tells by its key. */
