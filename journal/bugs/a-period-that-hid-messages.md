@@ -16,7 +16,7 @@ The liar adds that word and its own, and both verifiers called the four a conclu
 | **The largest n − q from the generation before the words' to today's** | It won. An honest signer whose key is in use has had its seat from the words' epoch until today. So it is among the n − q that any batch of those generations left out. |
 | The largest n − q of all generations | After ten members have become four, not even fresh words would be conclusive. |
 
-One generation back is enough, because a change waits until a quorum has certified the last one's rekey checkpoints. A newcomer had no seat in the generation before, and the rule counts on its giving no word until it has caught up.
+One generation back is enough, because a change waits until a quorum has certified the last one's rekey checkpoints. A newcomer had no seat in the generation before, and the rule counts on its giving no word until it has caught up. [A later reading](../checks/reading-a-periods-words.md) found that nothing saw to that, and that a word could leave out a growth. Both are fixed.
 A quorum's fresh words always pass, since neighbouring quorums share more than f members.
 
 Three more things changed with it.

@@ -86,6 +86,7 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [sweeps-with-seats-and-mirrors](sweeps-with-seats-and-mirrors.md) | 700 mixed seeds on the merged code, of which one failed. |
 | [an-outsiders-trial](an-outsiders-trial.md) | Guests and disputes from the guides and the release of 0433b73d7, with eight finds, and a stricter audit of guests. A second trial on four cores, with the JavaScript package: all held, but `find` took 7.7 s. |
 | [reading-the-leave](reading-the-leave.md) | A second reader of leaving at f45fd8532, with a fork and a period's proof that hid messages. Both are fixed. |
+| [reading-a-periods-words](reading-a-periods-words.md) | A second reader of the rule for periods at 198c61b92. The verifiers held, but two kinds of honest word could hide messages. Both are fixed. |
 | [reading-the-late-member](reading-the-late-member.md) | Stepping down and held votes: two liars could keep named publishers from starting |
 | [reading-the-sources](reading-the-sources.md) | A second reader of the recovery's sources and the rules of resuming at c92fc8c7e, with seven finds. |
 | [three-seeds-that-stood-still](three-seeds-that-stood-still.md) | Why three seeds with resizes made no progress, three invariants that leaves had emptied, and leavers that vouch for a base |
