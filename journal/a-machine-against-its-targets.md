@@ -3,18 +3,18 @@
 **Problem.** One machine of 8 cores was to carry a member's whole peak, where it took eight of 4 cores. The limit was the replica's one thread, so a node learned to [host several groups](several-groups-in-a-node.md), and we then followed the bottleneck.
 This page goes through every target of that work. For each miss it gives the profile, the distance from the roofline, and the designs that were tried.
 
-**Outcome. One target of ten is met.** Six cores carry about half as much again with two groups as with one. That is no more than two processes of the previous release did. A message costs what it did, and waits as long.
+**Outcome. One target of ten is met.** Six cores carry at least half as much again with two groups as with one. That is no more than two processes of the previous release did. A message costs what it did, and waits as long.
 
-The figures are of b87fc61e7 on calm machines of 32 cores. A † marks earlier code of the same release. Only the fifth row was run in turn with 073fec630 on a calm machine, and the others' figures from before are of that commit or an earlier one, on other days.
+The figures are of b87fc61e7 or 1e50874fa on calm machines of 32 cores. A † marks earlier code of the same release. Only the fifth row was run in turn with 073fec630 on a calm machine, and the others' figures from before are of that commit or an earlier one, on other days.
 
 | | Before | Target | Now | Roofline | |
 |---|---|---|---|---|---|
 | [Six cores](#six-cores-with-two-groups): the highest rate with a p99 of 100 ms | 110,000, or 170,000 in two processes | 250,000 | Under 160,000; 170,000 † | 365,000 | missed |
-| [The same with one group](#one-group) | 110,000 | 160,000 | 110,000 † | 190,000 | missed |
+| [The same with one group](#one-group) | 110,000 | 160,000 | 90,000; 110,000 † | 190,000 | missed |
 | [The p99 at 110,000](#the-p99-at-110000) | 44 to 49 ms | Half | 37 with two groups; 53 with one † | 17 | missed |
-| [One member of seven on 8 cores](#one-member-on-eight-cores) | | 250,000 at 50 ms | 150,000 at 338 ms, on a busy host † | 400,000 | not shown |
+| [One member of seven on 8 cores](#one-member-on-eight-cores) | | 250,000 at 50 ms | 160,000 at 91 ms | 400,000 | missed |
 | [`peak` at 50,000](#the-peak-with-verifying-clients): the p99, at no more CPU | 39.9 ms | 28 | 39.7, at 1.02 times the CPU | 17 | missed |
-| [`firehose` on 20 cores](#the-firehose), with a p99 of 100 ms | 125,000 | 200,000 | No calm run | 180,000 | not shown |
+| [`firehose` on 20 cores](#the-firehose), with a p99 of 100 ms | 125,000 | 200,000 | 125,000, and nearly 150,000 | 180,000 | missed |
 | [A node's cores at 20 a second](#a-quiet-node) | 0.33 | 0.1 | 0.23, and 0.14 when warm † | 0.06 | missed |
 | [Encrypted over plain](a-second-replay.md), in the p99 | 5.2 | 1.3 | 1.14, in one pair † | 1 | **met** |
 | [One gateway](#one-gateway): its highest rate, and what it adds | It stalled | 250,000, and 3 ms | 150,000 †, and about 18 ms | 500,000, and 3 ms | missed |
@@ -49,8 +49,9 @@ So the target takes a node that keeps its sequence rows, quotas and index in two
 
 ## One group
 
-The replica's thread takes 6 to 7 µs for a message, and gives way at about 0.8 of a core. [Its profile](following-the-bottleneck.md#where-the-time-goes) has three tenths in certifying, a sixth in preparing, a seventh in proposing and a tenth in taking slices in.
-The same replica takes [4.2 µs for one more message](the-fixed-cost-of-a-wave.md#where-it-goes), which would allow 190,000 without the waves' fixed cost. **We are at six tenths of that.**
+One run of 1e50874fa held 90,000 with a p50 of 26 ms and a p99 of 56, and carried only 105,000 of 110,000. Its replica took 8.4 µs for a message, where [earlier code that trimmed nothing](following-the-bottleneck.md#every-run) took 6.3 on another machine and held 110,000. They did not run in turn, so **a regression is not ruled out.**
+The replica's thread gives way at about 0.8 of a core. [Its profile](following-the-bottleneck.md#where-the-time-goes) has three tenths in certifying, a sixth in preparing, a seventh in proposing and a tenth in taking slices in.
+The same replica takes [4.2 µs for one more message](the-fixed-cost-of-a-wave.md#where-it-goes), which would allow 190,000 without the waves' fixed cost. **We are at half of that.**
 
 | Design | Result |
 |---|---|
@@ -74,8 +75,18 @@ With unlimited cores, [waves of 8 ms](waves-in-step.md#where-a-waves-time-goes) 
 
 ## One member on eight cores
 
-[The only run at full size](every-pass-over-a-message.md#runs-on-32-cores) met a busy host, and has no profile. At the 29 µs above, eight cores that are 85% busy would carry 235,000, and the p99 would be far above 50 ms. So **the target is very probably missed.**
-The skeleton would allow 490,000, and a link of 10 Gbit/s 400,000. Two groups and three were tried, and three did better.
+This is one run of 1e50874fa, with `tools/thin-bench 26-31 members=4 cores=6 alone=8 heap=5g warmup=16 seconds=4 retention=10`, and two groups. The cores waited 16 s for the host.
+
+| Offered | p50 and p99 in ms | The member's cores | Of those, `clients`, the replicas and `data-in` |
+|---|---|---|---|
+| 100,000 | 20, 65 | 3.9 | 1.19, 0.95, 0.57 |
+| 130,000 | 28, 56 | 4.8 | 1.52, 1.20, 0.71 |
+| 160,000 | 38, 91 | 5.0 | 1.60, 1.26, 0.79 |
+| 190,000 | 182,000 carried | 5.0 | 1.41, 1.44, 0.84 |
+| 220,000 | 195,000 carried | 5.0 | 1.38, 1.53, 0.87 |
+
+**That is four tenths of the roofline.** Three of its eight cores stayed idle while the rounds grew, so the limit is its two replicas, or the rig's other members, which have six cores each. The run cannot tell which.
+The skeleton would allow 490,000, and a link of 10 Gbit/s 400,000. [On a busy host](every-pass-over-a-message.md#runs-on-32-cores) three groups did better than two, so try that next.
 
 ## The peak with verifying clients
 
@@ -95,7 +106,8 @@ The new code had the lower median in every pair, by 1.3 to 2.3 ms, and its clien
 
 ## The firehose
 
-[The one run of this release](every-pass-over-a-message.md#runs-on-32-cores) met a busy host, and had a p99 of 234 ms at 125,000. That page has its profile. Seven nodes and the clients take 176 µs for a message, and the target allows 100.
+One run of 1e50874fa under `taskset -c 0-19` rose in steps of 10 s, with no violation. The p99s of each step's halves were 37 and 33 ms at 75,000, 49 and 41 at 100,000, 66 and 63 at 125,000, and 102 and 93 at 150,000. The report flagged the generator.
+A node took 15.8 µs for a message and the clients 46, as [before](the-final-runs.md#the-other-shapes). That makes 157 µs, and the target allows 100. [An earlier run](every-pass-over-a-message.md#runs-on-32-cores) has the profile.
 With the skeleton's nodes and these clients, 20 cores would be full at 180,000. So **the target lies above the roofline,** unless the clients get cheaper too. Two fifths of them are signatures.
 [Shorter and longer waves](the-hot-path-against-its-targets.md#the-firehose) were tried, and an acknowledgement no longer hashes its records again, for under 1%.
 

@@ -6,7 +6,7 @@ import matplotlib.pyplot as plt
 
 OURS, KAFKA, FABRIC = "#1565c0", "#616161", "#c75b00"
 CURVES = [
-    ("Tallystick", OURS, [75, 100, 125, 150], [36, 49, 85, 160]),
+    ("Tallystick", OURS, [75, 100, 125, 150], [37, 49, 66, 102]),
     ("Fabric-X", FABRIC, [2.5, 25, 32], [38, 137, 356]),
     ("Fabric-X, packed", "#e0a030", [25, 50, 65], [89, 173, 418]),
 ]
