@@ -25,7 +25,7 @@ That is c46e41410. The seeds are new, and each run had 8 cores while a sweep of 
 | Scenario | Seed | Acknowledged | Wait | Verdict |
 |---|---|---|---|---|
 | `together` | 126054 | 442,958 | 24 s | No promise was broken. **It exited 1**, with two `NOT_PROVOKED` that are the harness's fault. |
-| `levels` | 126055 | | | It had not ended when this was written. |
+| `levels` | 126055 | 70,904 | 10 s | No promise was broken. **It exited 1**, since one client of the harness could not run on the old library. |
 
 `together` read back 1,018,232 messages. The publisher of ballast, which does not wait, had 59,817 sends refused for a full buffer, and Kafka's impatient producer gave up on 3,858 records.
 
@@ -34,6 +34,9 @@ The logs show that both mirrors answered after the last resize. Subscribers refu
 
 **One thing is not traced.** A subscriber that keeps starting at new places left the sound mirror five times, with "it sent damaged, forged or outdated data: it skipped the place that was asked for". Nothing wrong was delivered, and it costs a minute without that mirror.
 But the warning blames an honest mirror. One of that reader's topics keeps only 90 s, so the place may have been trimmed from the store.
+
+**In `levels` the keeper of registers died before the first node was upgraded.** The harness is compiled against this release, where `Register.Version` has moved to `StoredValue`, and the library of 073fec630 has no such class.
+So this run did not check registers and saved positions under the old library, as the earlier one did, but for one group of `tally subscribe`. `levels` fails so until the harness compiles its old clients against `PREVIOUS`. An app that was compiled against the old library must likewise be compiled again.
 
 **`admits_cold` has still not run in full.** There was no time for it. Cold history met one seat and one leave in `together`, without encryption.
 
