@@ -107,7 +107,7 @@ Three seeds, 700546, 700555 and 700566, failed `PROGRESS` with `--resizes --mixe
 
 ## What is left
 
-- The aim of 2,000 fresh seeds on the merged code was not reached. About 1,150 ran. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
+- [Later, 2,927 fresh seeds with resizes ran](checks/final-sweeps-with-resizes.md), and five failed for other causes. On the merged code only about 1,150 had run. Two more of them failed a check that took the quorum of any generation for words of the present one, and pass since it takes theirs.
 - **A period's proof can hide messages once a key of its epoch has leaked.** The second reading traced that. It has [since been mended](bugs/a-period-that-hid-messages.md).
 - A hasty second change still halts a partition until a recovery, and only `tally` refuses it.
 - `tally recover` has since [been run across a leave](checks/forking-the-leave.md#5-a-recovery-across-a-leave) on real folders. Its refusal does not say that a signer has left.

@@ -92,3 +92,4 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [three-seeds-that-stood-still](three-seeds-that-stood-still.md) | Why three seeds with resizes made no progress, three invariants that leaves had emptied, and leavers that vouch for a base |
 | [forking-the-leave](forking-the-leave.md) | The leaver's fork on real processes, without its cure and with it, and three further attempts that held. |
 | [the-promise-check-with-resizes-and-mirrors](the-promise-check-with-resizes-and-mirrors.md) | The promise check with groups, distance, liars, resizes and mirrors at once, from 4 to 10 members and back, and across the upgrade from 073fec630. |
+| [final-sweeps-with-resizes](final-sweeps-with-resizes.md) | 3,338 mixed seeds on 50f5c554c, of which six failed, and a run of all 323 planted bugs shortly before |
