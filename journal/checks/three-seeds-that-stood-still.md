@@ -13,6 +13,8 @@ The simulator then lets the liars pause, and demands that the node rejoin. Each 
 | 700555 | The simulator's. A liar withheld its ATTEST for a new seat, so it alone had the certificate, and it was hiding resizes. Its replica ended in the midst of that turn, as it should. But the simulator kept the new roster from the node, and went on giving turns to the half-changed replica, which said that it voted and never did. | That node starts again, without the roster. |
 | 700566 | The simulator's. Progress was found to be owed by four honest voters of six. A leave that was under way then took one of them, and the quorum of five is four too. | Where those that stay lack such a quorum, the leave must still be enacted in time, and progress is judged anew after it. Every other run is judged as before. |
 
+A model that had not written the last of these fixes read it against P8, and found it exact.
+
 The earlier guess was that the first two had one cause. They had only the symptom in common.
 
 For 700546 the other option was to restart the liars' nodes when they pause, which wipes their old words. That would also have hidden 700555, and any bug that a restart cures.
