@@ -42,7 +42,7 @@ def upgrade_nodes(rig: Rig) -> None:
         if turn >= F and steps:
             suffer(rig, steps.pop())
     restart(rig, order[0], True)
-    expect_level(rig, 4)
+    expect_level(rig, 5)
 
 
 def upgrade_apps(rig: Rig, rate: int) -> None:
@@ -72,7 +72,7 @@ def vote(rig: Rig) -> None:
     """Then all lose their power, and a member restores a backup from before the vote."""
     rig.snapshot(m := rig.random.choice(rig.honest()))
     rig.lie(["tamper", "equivocate"])
-    rig.decide(rig.random.sample(ALL, len(ALL)), "level", 5)
+    rig.decide(rig.random.sample(ALL, len(ALL)), "level", 6)
     rig.lie([])
     sleep(rig.random.uniform(0, 2))
     rig.bad_disks({m: "old"}, with_all=True)
@@ -98,7 +98,7 @@ def rolling(rig: Rig, rate: int = 160, lying: int = 1) -> Verdict:
     vote(rig)
     for step in rig.random.sample(["split", "disk", "beyond"], 3):
         suffer(rig, step)
-    expect_level(rig, 5)
+    expect_level(rig, 6)
     logs = [(folder / "node.log").read_text(errors="replace") for folder in rig.folders]
     provoked(rig, "greetings in the next wire format", min(log.count("Greeted at the next level") for log in logs))
     rig.must("publish", "ledger", "--receipts", "after", stdin=lines("after", 5))
@@ -106,7 +106,7 @@ def rolling(rig: Rig, rate: int = 160, lying: int = 1) -> Verdict:
     rig.expect("U5", read == lines("before", 5) + lines("after", 5), read)
     rig.must("verify", "before", "after", "--roster", rig.roster)
     rig.upgraded.remove("apps")
-    rig.refuses("U3", "format level 5", "verify", "after", "--roster", rig.roster)
+    rig.refuses("U3", "format level 6", "verify", "after", "--roster", rig.roster)
     rig.refuses("U3", "later library", "subscribe", "ledger", "--from-beginning", "--max", 10, "--idle", 30)
     rig.upgraded.add("apps")
     calm(rig)

@@ -152,7 +152,7 @@ export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
   return verifyEd25519(slice.signingKey, request, signature);
 }
 
-const LATEST_LEVEL = 4;
+const LATEST_LEVEL = 5;
 
 function readLevelAndEpoch(reader: Reader): { level: number; epoch: number } {
   const both = reader.u32();

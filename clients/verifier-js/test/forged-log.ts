@@ -9,7 +9,7 @@ import { AGREEMENT_KEY, type ForgedExchange, type Leaf, list, sized, u64, upTo }
 export const NOW_MILLIS = 1_800_000_000_000n;
 
 /** As headers state them. Level 1 is written as 0. */
-const LEVELS = [0, 2, 3, 4];
+const LEVELS = [0, 2, 3, 4, 5];
 
 export class ForgedLog {
   /** The last batch. */
@@ -49,7 +49,7 @@ export class ForgedLog {
       u32(
         flaws.u32(
           "header's epoch",
-          flaws.either("header's level", dice.pick(this.levels), 1, 5, 127) * 2 ** 24 + this.epoch,
+          flaws.either("header's level", dice.pick(this.levels), 1, 6, 127) * 2 ** 24 + this.epoch,
         ),
       ),
       u32(partition),

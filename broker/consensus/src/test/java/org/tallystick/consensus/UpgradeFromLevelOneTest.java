@@ -41,7 +41,7 @@ class UpgradeFromLevelOneTest {
 
         exchange.govern(new CreateTopic("topic", 1));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(4, 4);
+        assertThat(levels(GOVERNANCE)).containsExactly(5, 5);
     }
 
     @Test
@@ -79,7 +79,7 @@ class UpgradeFromLevelOneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void aLeaderCannotChooseTheOldRules(int level) {
         exchange.govern(new CreateTopic("topic", 1));
         Submission slice = slice(1);
@@ -89,7 +89,7 @@ class UpgradeFromLevelOneTest {
                         new Proposal.Entry(0, first(1, 2, slice).atLevel(level), List.of(slice.authenticator())))));
         exchange.runFor(SECOND);
 
-        assertThat(levels(1)).isEqualTo(level == 4 ? List.of(4) : List.of());
+        assertThat(levels(1)).isEqualTo(level == 5 ? List.of(5) : List.of());
     }
 
     @Test
@@ -97,9 +97,9 @@ class UpgradeFromLevelOneTest {
         var group = new MemoryGroup(MEMBERS);
         group.createPartitions(1);
 
-        assertThatThrownBy(() -> group.enact(new SetLevel(5, false)))
+        assertThatThrownBy(() -> group.enact(new SetLevel(6, false)))
                 .isInstanceOf(UnknownLevelException.class)
-                .hasMessageContainingAll("voted in format level 5", "knows levels up to 4", "Nothing is lost");
+                .hasMessageContainingAll("voted in format level 6", "knows levels up to 5", "Nothing is lost");
     }
 
     private Submission slice(int partition) {

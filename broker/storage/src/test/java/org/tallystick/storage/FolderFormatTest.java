@@ -23,7 +23,7 @@ import org.tallystick.storage.journal.FolderStamp;
 class FolderFormatTest {
     /** By the version in the stamp. testing/samples/README.md says when an entry may change. */
     private static final Map<Integer, String> HASHES =
-            Map.of(12, "a1e201cc5d869a54", 13, "330540bf85224019", 14, "0028d705653e9649");
+            Map.of(12, "a1e201cc5d869a54", 13, "330540bf85224019", 14, "0028d705653e9649", 15, "0be4926709733e76");
 
     @Test
     void theBytesOfAFolderDoNotChangeUnlessItsVersionDoes() throws Exception {
@@ -51,7 +51,7 @@ class FolderFormatTest {
 
             store.appendAndSync(new BatchSource().createTopics());
 
-            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 14);
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 15);
         }
     }
 

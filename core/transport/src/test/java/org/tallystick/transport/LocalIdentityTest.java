@@ -115,7 +115,7 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format levels 3 to 4, and the newer format levels 7 to 8");
+                .hasMessageContaining("older speaks format levels 3 to 5, and the newer format levels 7 to 8");
     }
 
     @Test
@@ -123,7 +123,7 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(2, 2));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 2, and the newer format levels 3 to 4");
+                .hasMessageContaining("older speaks format level 2, and the newer format levels 3 to 5");
     }
 
     @Test
@@ -131,25 +131,25 @@ class LocalIdentityTest {
         End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 1, and the newer format levels 3 to 4");
+                .hasMessageContaining("older speaks format level 1, and the newer format levels 3 to 5");
     }
 
     @Test
     void aLaterReleaseSpeaksThisOnesLevelAndIsExcusedOnlyForLaterVersions() throws Exception {
-        connectClaiming(claimOf(new LevelRange(2, 5)));
+        connectClaiming(claimOf(new LevelRange(2, 6)));
         Connection withLater = next(server.accepted).connection();
         connectClaiming(claimOf(LevelRange.OWN));
         Connection withSame = next(server.accepted).connection();
 
-        assertThat(withLater.level()).isEqualTo(4);
-        assertThat(withLater.excuses(new UnknownVersionException("level 5"))).isTrue();
+        assertThat(withLater.level()).isEqualTo(5);
+        assertThat(withLater.excuses(new UnknownVersionException("level 6"))).isTrue();
         assertThat(withLater.excuses(new MalformedException("junk"))).isFalse();
-        assertThat(withSame.excuses(new UnknownVersionException("level 5"))).isFalse();
+        assertThat(withSame.excuses(new UnknownVersionException("level 6"))).isFalse();
     }
 
     @Test
     void theRangeOfLevelsCannotBeLoweredOnTheWay() throws Exception {
-        IdentityClaim signed = claimOf(new LevelRange(2, 5));
+        IdentityClaim signed = claimOf(new LevelRange(2, 6));
         var lowered = new IdentityClaim(
                 LevelRange.OWN, signed.exchange(), signed.peer(), signed.keyEpoch(), signed.signature());
         assertRefused(connectClaiming(lowered), Reason.UNKNOWN_KEY);

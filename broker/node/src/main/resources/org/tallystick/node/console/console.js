@@ -417,7 +417,7 @@ since(t).subarray(0,-4);return e.u64(),e.u64(),{member:n,app:s,guestUntilMillis:
 let t=e.position;return{path:Un(e),signature:e.sig(),credential:e.sig(),encoded:e.since(t)}}function fu(e){let t=e.position;return{...cu(e),count:e.u16(),recordsRoot:e.hash(),encodedHeader:e.since(t),
 authorship:au(e)}}function X0(e){let t=e.position,n=cu(e),o=e.since(t),r=au(e),s=e.bytes();B(s.length<=Wr+4,"a slice is too large");let i=[],l=new ve(s);do B(i.length<j0,"a slice has too many records"),
 i.push(l.bytes());while(!l.isAtEnd());let c=jl(i.map(u=>xt(u))),f=rt(o,tn(i.length),c);return{...n,count:i.length,recordsRoot:c,encodedHeader:f,authorship:r,records:i}}function Kl(e,t){return xt(qt(t),
-dt(pt.slice,e.encodedHeader,e.authorship.encoded))}function Ys(e,t){let{path:n,signature:o}=e.authorship,r=Vt("request",t,tn(n.size),Pt(n,xt(e.encodedHeader)));return Ct(e.signingKey,r,o)}var su=4;function J0(e){
+dt(pt.slice,e.encodedHeader,e.authorship.encoded))}function Ys(e,t){let{path:n,signature:o}=e.authorship,r=Vt("request",t,tn(n.size),Pt(n,xt(e.encodedHeader)));return Ct(e.signingKey,r,o)}var su=5;function J0(e){
 let t=e.u32(),n=t>>>24;return B(n!==1,"level 1 must be written as 0"),B(n<=su,`a batch is of format level ${n}, and this release reads levels up to ${su}`),{level:n||1,epoch:t&16777215}}function Gr(e){
 let t=e.position;return{group:e.u16(),...J0(e),partition:e.u32(),height:e.u64(),firstOffset:e.u64(),recordCount:e.u32(),sliceCount:e.u16(),timeMillis:e.u64(),governanceHeight:e.u64(),slicesRoot:e.hash(),
 parent:e.hash(),hash:dt(pt.header,e.since(t))}}var or=e=>e.firstOffset+BigInt(e.recordCount);function Fn(e){e.slice(1).forEach((t,n)=>{let o=e[n];B(ie(t.parent,o.hash)&&t.partition===o.partition&&t.height===

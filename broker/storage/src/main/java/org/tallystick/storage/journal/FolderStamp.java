@@ -21,7 +21,7 @@ import org.tallystick.storage.device.StorageException;
 public record FolderStamp(Digest exchange, int group, int member, long salt) {
     public static final String FILE = "stamp";
     /** That of a folder with a batch of the latest level. Each level has its own. */
-    private static final int VERSION = 14;
+    private static final int VERSION = 15;
 
     /** That of level 1. Its files are read as they are, and the new stamp keeps the release that wrote them from misreading later ones. */
     private static final int OLDEST_VERSION = 11;

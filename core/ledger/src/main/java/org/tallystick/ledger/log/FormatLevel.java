@@ -13,6 +13,8 @@ public final class FormatLevel {
 
     public static final int FOURTH = 4;
 
+    public static final int FIFTH = 5;
+
     /**
      * The lowest that this release speaks, and at which it begins a batch. It reads those below, and finishes a batch that was locked
      * under them. An exchange goes from there to this one without a vote.
@@ -20,7 +22,7 @@ public final class FormatLevel {
     public static final int LOWEST_RUN = THIRD;
 
     /** The highest that this release knows, at which a new exchange begins. */
-    public static final int LATEST = FOURTH;
+    public static final int LATEST = FIFTH;
 
     /** The highest that a header has room for. */
     public static final int MAX = 127;

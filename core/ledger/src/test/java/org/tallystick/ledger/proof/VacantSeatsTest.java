@@ -182,7 +182,8 @@ class VacantSeatsTest extends ScriptedRosters {
 
         assertThat(catalog.roster().presentNames()).containsExactly("m0", "m1", "m2", "m3");
         assertThat(catalog.rules().limit(Limit.PARTITIONS, "m0")).isEqualTo(Catalog.MAX_PARTITIONS_PER_GROUP / 10);
-        assertThat(MotionEffect.of(List.of(new SetLevel(5, false)), catalog).whoCanGrant())
+        assertThat(MotionEffect.of(List.of(new SetLevel(FormatLevel.LATEST + 1, false)), catalog)
+                        .whoCanGrant())
                 .isEqualTo("4 of the 4 members");
         assertThat(warnings).containsOnlyKeys(8, 7, 5, 4);
     }

@@ -32,7 +32,7 @@ class RollingUpgradeTest {
     private static final LaunchOptions THIS_RELEASE =
             LaunchOptions.standard().withJvmOptions(RecordedExchange.NODE_OPTIONS);
     private static final Pattern READY_NODE = Pattern.compile(
-            " (\\d+) +[\\d.]+[A-Za-z]*B .* next +4 \\(ready for 5(?:, but (\\d+) clients? [a-z ]+)?\\)");
+            " (\\d+) +[\\d.]+[A-Za-z]*B .* next +5 \\(ready for 6(?:, but (\\d+) clients? [a-z ]+)?\\)");
     private static final String TOPIC = "across-the-vote";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -55,7 +55,7 @@ class RollingUpgradeTest {
             everyNodeIsReadyAndCountsItsOldClients();
             List<String> published = voteWhileANewAppPublishes();
 
-            assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +5\\s.*){7}");
+            assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +6\\s.*){7}");
             thereIsNoWayBackButTheNewReleaseReadsItsFolder(published);
             oldToolsSayThatTheyAreTooOld();
             for (LocalNode node : local.nodes()) {
@@ -67,7 +67,7 @@ class RollingUpgradeTest {
     /** Of a node's clients, only the command itself is new. The old apps may have left a node while it restarted. */
     private void everyNodeIsReadyAndCountsItsOldClients() {
         String status = newTally("status").succeeded().out();
-        assertThat(status).contains("ready for 5, but");
+        assertThat(status).contains("ready for 6, but");
         assertThat(READY_NODE.matcher(status).results()).as(status).hasSize(7).allSatisfy(node -> {
             int old = node.group(2) == null ? 0 : Integer.parseInt(node.group(2));
             assertThat(old).isEqualTo(Integer.parseInt(node.group(1)) - 1);
@@ -120,16 +120,16 @@ class RollingUpgradeTest {
     }
 
     private void vote() {
-        newTally("propose level 5" + asMember(0)).succeeded();
+        newTally("propose level 6" + asMember(0)).succeeded();
         for (int member = 1; member < recordedExchange.members; member++) {
-            assertThat(local.status(member, false).orElseThrow().counters()).containsEntry("format.level", 4L);
+            assertThat(local.status(member, false).orElseThrow().counters()).containsEntry("format.level", 5L);
             newTally("proposal approve 1" + asMember(member)).succeeded();
         }
         for (int member = 0; member < recordedExchange.members; member++) {
             local.await(
                     member,
-                    "of level 5",
-                    status -> Long.valueOf(5).equals(status.counters().get("format.level")));
+                    "of level 6",
+                    status -> Long.valueOf(6).equals(status.counters().get("format.level")));
         }
     }
 
@@ -138,7 +138,7 @@ class RollingUpgradeTest {
         LocalNode node = local.node(1);
         node.kill();
         assertThat(THIS_RELEASE.launch(exchange, 1, 0).awaitExit(Wait.LIMIT)).isPositive();
-        assertThat(node.log()).contains("the data is in format 15", "Nothing was changed.");
+        assertThat(node.log()).contains("the data is in format 16", "Nothing was changed.");
 
         node.start(next.node());
         local.awaitCurrent(1);
@@ -152,7 +152,7 @@ class RollingUpgradeTest {
         Map<String, String> profile = Map.of("TALLY_PROFILE", "client.profile");
         TallyProcess.tally(files, profile, "verify receipts --roster roster.json")
                 .finish()
-                .failedSaying("format level 5");
+                .failedSaying("format level 6");
         TallyProcess.tally(files, profile, "publish " + TOPIC + " --timeout 5")
                 .type("late\n")
                 .finish()
@@ -172,10 +172,10 @@ class RollingUpgradeTest {
                 ClientOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(15)).withListener(listener);
         try (var client = TallyClient.connect(local.folder().profileFile(), options)) {
             assertThat(Wait.onFailure(client.topic(TOPIC)))
-                    .hasMessageContainingAll("does not fit the exchange's release", "format level 5")
+                    .hasMessageContainingAll("does not fit the exchange's release", "format level 6")
                     .hasMessageNotContaining("client ports");
         }
-        assertThat(warnings).singleElement().asString().contains("format level 5");
+        assertThat(warnings).singleElement().asString().contains("format level 6");
     }
 
     private String asMember(int member) {

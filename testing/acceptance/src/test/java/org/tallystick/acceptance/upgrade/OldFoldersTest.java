@@ -280,7 +280,7 @@ class OldFoldersTest {
                 .isEqualTo(releases(0, held));
         assertThat(sample.tally("status").succeeded().out())
                 .containsPattern("RELEASE +LEVEL")
-                .containsPattern("(?m)^customs .* [0-9]\\S+ +%d \\(ready for 4\\) *$".formatted(sample.runningLevel()))
+                .containsPattern("(?m)^customs .* [0-9]\\S+ +%d \\(ready for 5\\) *$".formatted(sample.runningLevel()))
                 .doesNotContain("MISBEHAVED");
         sample.tally("export " + RELEASES + " --partition 0 --out both-levels.export")
                 .succeeded();

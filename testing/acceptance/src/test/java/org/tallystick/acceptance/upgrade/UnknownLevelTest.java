@@ -49,8 +49,8 @@ class UnknownLevelTest {
                         last.join();
                     }
                     if (level == FormatLevel.LATEST) {
-                        sample.tally("propose level 5 --authority customs/authority.key --roster roster.json")
-                                .failedSaying("knows format levels up to 4");
+                        sample.tally("propose level 6 --authority customs/authority.key --roster roster.json")
+                                .failedSaying("knows format levels up to 5");
                     }
                 }
 
@@ -63,7 +63,7 @@ class UnknownLevelTest {
                 if (!isStillAtTheLatestLevel(sample.exchange, nodes.indexOf(node))) {
                     Process ended = processes.get(nodes.indexOf(node)).onExit().get(2, TimeUnit.MINUTES);
                     assertThat(ended.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
-                    assertThat(node.log()).contains("the members voted in format level 5");
+                    assertThat(node.log()).contains("the members voted in format level 6");
                 }
                 assertThat(node.log()).doesNotContain("\tat ");
             }

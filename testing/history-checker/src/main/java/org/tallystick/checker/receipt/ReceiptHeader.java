@@ -38,7 +38,7 @@ record ReceiptHeader(
     /** Level 1 is written as 0. */
     private static int readLevel(WireInput in) throws InvalidReceiptException {
         int level = in.u8();
-        if (level == 1 || level > 4) {
+        if (level == 1 || level > 5) {
             throw new InvalidReceiptException("a batch is of a format level that the checker cannot read");
         }
         return level;
