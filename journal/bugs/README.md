@@ -853,3 +853,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1601](bug-ops-1601.md) | OPS-1601: a shorter retention of the registers made running groups lose their positions |
 | [bug-lib-1201](bug-lib-1201.md) | LIB-1201: after a recovery, an app that reaches only its home could not create an encrypted topic |
 | [bug-gw-1202](bug-gw-1202.md) | GW-1202: a refused Streams job leaked its secrets once it was restarted |
+| [bug-core-301](bug-core-301.md) | CORE-301, CORE-303: a change of the size stopped nodes that were running well |
+| [bug-core-302](bug-core-302.md) | CORE-302, OUT-301, CORE-306: a newcomer that could not vote was counted as a voter |
+| [bug-core-305](bug-core-305.md) | CORE-305: a node whose cold store hung did not come back from an enactment |
+| [bug-core-304](bug-core-304.md) | CORE-304: the audit called a newcomer's sound folder NOT SOUND |
+| [bug-ops-306](bug-ops-306.md) | OPS-306, REV-314: a listed group did not run, and nothing showed it or tried it again |

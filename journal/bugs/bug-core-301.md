@@ -1,15 +1,17 @@
-# CORE-301: `tally topic create` succeeded for a deleted topic
+# CORE-301, CORE-303: a change of the size stopped nodes that were running well
 
-**Found by** a model that tested the core on real processes and had not written it.
+**Found by** a model that had not written the code, on real processes. OPS-301 and OPS-302 are the same bugs.
 
-**How it showed.** The command said that the topic exists, on the word of a member that had missed its deletion.
+**How it showed.** At an enactment, nodes whose passphrase had been typed closed their ports and asked for it again, and nothing was acknowledged for 45 s. Four founders on one host with small heaps all exited with code 2 when a member on another host was admitted.
 
-**Cause.** Only an objection was put to a quorum.
+**Cause.** A resize starts each group anew within its process, and `GroupRun` treated that as a first start. It read `node.json`, the keys, the secret, the seal and the bucket's credentials, and applied every refusal, at a moment that other members had chosen.
 
-**Fix.** So is the answer that the topic exists.
+**Fix.** `GroupRun` keeps the configuration that it ran with, and `NodeConfig.under` puts it under the later roster with no file read. The opened keys, the secret's passphrase and the store's settings are part of it. That also covers a candidate that gets its seat, and a leaver's farewell.
+The files are read again only when the roster changes this very node. If such a start fails all the same, as when another program takes a port in the moment in which it is free, the group tries again every second.
+Too little heap or too few files are a warning from the seat's approval on.
 
-**What else was considered.** Marking the result as possibly stale. No present caller would look at that.
+**Options.** To cache only the passphrase would have left a half-edited `node.json` and the other refusals. To resize a replica in place would end the restart altogether, but the safety argument rests on one size for a replica's life.
 
-**Tests.** `ChangedTopicTest#aMemberThatHidesTheDeletionCannotMakeACreationSucceed`.
+**Cost and limits.** An edit of `node.json` no longer takes effect at a resize. A node still looks up the name that it listens on, and waits if its name server is down just then. A change of the node's own addresses still opens its key file again.
 
-**Cost.** One more round trip. While group 0 has no quorum, the call fails for an existing topic too.
+**Test.** `RunningNodeInAResizeTest` for a leave, and `AdmissionWithAMemberDownTest` for a seat.

@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -91,15 +92,23 @@ final class ResizeChecks {
                 : "Start the nodes of " + newcomer
                         + " with \"joining\": true in their node.json, and try again once they have caught up. `tally roster status` shows that.";
         IntStream.range(0, roster.groups().size())
-                .filter(group -> hasARival || !progress.hasACandidateCaughtUpIn(group))
+                .filter(group -> hasARival || !progress.hasACandidateThatCouldVoteIn(group))
                 .forEach(group -> {
+                    boolean isUnreached = !hasARival && progress.hasACandidateCaughtUpIn(group);
+                    String remedy = isUnreached
+                            ? "No quorum has reached the node of " + newcomer + " at "
+                                    + Objects.requireNonNull(change.nodeIn(group))
+                                            .peerAddress() + ". " + RosterProgress.IF_A_CANDIDATE_IS_NOT_REACHED
+                            : join;
                     long history = vouched(group, this::usedBytes);
-                    if (history > LITTLE_HISTORY_BYTES) {
+                    if (history > LITTLE_HISTORY_BYTES && isUnreached) {
+                        throw refusal(newcomer + " would count as a failed member in group " + group + ". " + remedy);
+                    } else if (history > LITTLE_HISTORY_BYTES) {
                         throw refusal(newcomer + " has yet to fetch the " + Limit.RETAINED_BYTES.describe(history)
                                 + " that group " + group + " holds, and would count as a failed member meanwhile. "
                                 + join);
                     }
-                    requireVoters(group, after.quorum(), join);
+                    requireVoters(group, after.quorum(), remedy);
                 });
     }
 

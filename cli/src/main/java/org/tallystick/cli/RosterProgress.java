@@ -20,6 +20,9 @@ import org.tallystick.node.monitor.GroupHealth;
 
 /** How far the nodes say that they have come with the roster's last change. */
 record RosterProgress(Roster roster, List<MemberStatus> nodes) {
+    static final String IF_A_CANDIDATE_IS_NOT_REACHED =
+            "Its own log says whether it could vote, and the members' logs why they do not reach it. Nodes of an earlier release do not try.";
+
     private static final int ROUNDS = 4;
 
     static RosterProgress ask(TallyClient client) {
@@ -135,10 +138,18 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                 .count();
     }
 
+    /** It may not be able to vote. */
     boolean hasACandidateCaughtUpIn(int group) {
-        return nodesOf(group)
-                        .filter(node -> counter(node, "roster.candidate-caught-up") > 0)
-                        .count()
+        return doesAQuorumState(group, "roster.candidate-caught-up");
+    }
+
+    /** A candidate answers at its address only while it passes every check of a member's start. */
+    boolean hasACandidateThatCouldVoteIn(int group) {
+        return hasACandidateCaughtUpIn(group) && doesAQuorumState(group, "roster.candidate-reached");
+    }
+
+    private boolean doesAQuorumState(int group, String fact) {
+        return nodesOf(group).filter(node -> counter(node, fact) > 0).count()
                 >= roster.generation().quorum();
     }
 
@@ -189,7 +200,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                     throw new CommandException(
                             "Nothing was done, because too few authority keys that are still in use have signed the last recovery of group "
                                     + group
-                                    + ". After another change, new clients and rebuilt nodes might not follow it. See \"Signing again\" in docs/guides/recovery.md. If this change cannot wait, pass --overlap.");
+                                    + ". After another change, new clients and rebuilt nodes might not follow it. See \"Signing again\" in docs/reference/recovery.md. If this change cannot wait, pass --overlap.");
                 });
     }
 
@@ -235,7 +246,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         }
         System.out.println("\nThe roster is in epoch " + roster.epoch() + ". " + verdict());
         List<Integer> joined = IntStream.range(0, roster.groups().size())
-                .filter(this::hasACandidateCaughtUpIn)
+                .filter(this::hasACandidateThatCouldVoteIn)
                 .boxed()
                 .toList();
         if (!joined.isEmpty()) {
@@ -243,6 +254,15 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                     + (joined.size() == roster.groups().size()
                             ? "every group, so its seat can be enacted."
                             : "group " + StatusTables.rangesOf(joined) + ", but not in the others."));
+        }
+        List<Integer> unreached = IntStream.range(0, roster.groups().size())
+                .filter(group -> hasACandidateCaughtUpIn(group) && !joined.contains(group))
+                .boxed()
+                .toList();
+        if (!unreached.isEmpty()) {
+            System.out.println("The next newcomer has the history of group " + StatusTables.rangesOf(unreached)
+                    + ", but does not count there, since no quorum has reached it at its peer address. "
+                    + IF_A_CANDIDATE_IS_NOT_REACHED);
         }
     }
 

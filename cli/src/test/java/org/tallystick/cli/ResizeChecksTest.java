@@ -30,6 +30,7 @@ class ResizeChecksTest {
     private static final long GIB = 1L << 30;
     private static final String USED = "shares.disk.used-bytes.0";
     private static final String CAUGHT_UP = "roster.candidate-caught-up";
+    private static final String REACHED = "roster.candidate-reached";
     private static final String AWAITING = "roster.partitions-awaiting-rekey";
 
     private final Random random = new Random(1);
@@ -38,19 +39,19 @@ class ResizeChecksTest {
     void aNewcomerMustFetchALongHistoryBeforeItsSeatBegins() {
         checks(4, 0, 4, Map.of(USED, GIB)).beforeEnacting(false);
         checks(4, 0, 4, Map.of(USED, 2 * GIB)).beforeApproving();
-        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false);
+        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L, REACHED, 1L)).beforeEnacting(false);
 
-        assertThatThrownBy(() ->
-                        checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false))
+        assertThatThrownBy(() -> checks(4, 0, 2, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L, REACHED, 1L))
+                        .beforeEnacting(false))
                 .hasMessageContainingAll("yet to fetch", "joining");
-        assertThatThrownBy(() ->
-                        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(true))
+        assertThatThrownBy(() -> checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L, REACHED, 1L))
+                        .beforeEnacting(true))
                 .hasMessageContaining("Another proposal for this seat");
     }
 
     @Test
     void theLargerQuorumMustBeThereWithoutANewcomerThatIsNot() {
-        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L)).beforeEnacting(false);
+        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L, REACHED, 1L)).beforeEnacting(false);
 
         assertThatThrownBy(() -> checks(4, 1, 0, Map.of()).beforeEnacting(false))
                 .hasMessageContaining("5 members need 4 votes, and only 3");
@@ -59,6 +60,16 @@ class ResizeChecksTest {
         assertThatThrownBy(checks(5, 0, 2, Map.of(AWAITING, 9L))::beforeApproving)
                 .hasMessageContaining("not complete")
                 .hasMessageNotContaining("--overlap");
+    }
+
+    @Test
+    void aNewcomerThatNoQuorumHasReachedIsNoVoter() {
+        assertThatThrownBy(() ->
+                        checks(4, 1, 3, Map.of(CAUGHT_UP, 1L, REACHED, 0L)).beforeEnacting(false))
+                .hasMessageContainingAll("would halt", "No quorum has reached the node of member-4 at localhost:1");
+        assertThatThrownBy(() ->
+                        checks(4, 0, 4, Map.of(USED, 2 * GIB, CAUGHT_UP, 1L)).beforeEnacting(false))
+                .hasMessageContainingAll("would count as a failed member", "No quorum has reached");
     }
 
     @Test

@@ -14,12 +14,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.joining.Candidate;
 import org.tallystick.consensus.joining.CandidateAnswer;
@@ -27,6 +29,8 @@ import org.tallystick.consensus.joining.CandidateQuestion;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
@@ -36,6 +40,7 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.assembly.ColdWork;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.node.monitor.NodePorts;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.NodeDurations;
@@ -56,7 +61,7 @@ import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
 /**
- * One group of a node whose member has no seat yet: a {@link Candidate} on this machine. It listens on no port, signs nothing, and leaves
+ * One group of a node whose member has no seat yet: a {@link Candidate} on this machine. It signs nothing, holds its {@link CandidatePorts}, and leaves
  * the permit for its {@link FirstStart} as a member alone.
  */
 final class CandidateNode {
@@ -65,7 +70,7 @@ final class CandidateNode {
     private static final LinkLimits LIMITS = new LinkLimits(
             Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
     private static final long STEP_MILLIS = 50;
-    private static final long REPORT_MICROS = 30_000_000;
+    private static final long LOOK_MICROS = 1_000_000;
     private static final int REMEMBERED_SIGNATURES = 1 << 16;
 
     /** @param answer null if the member's connection has ended */
@@ -79,6 +84,11 @@ final class CandidateNode {
     private final Transport transport;
     private final List<Source> sources;
     private final ProofCache proofs = new ProofCache(REMEMBERED_SIGNATURES);
+    private final CandidateReport report;
+    private final CandidatePorts ports;
+
+    /** Only the proposal for its seat says where the members will call it. */
+    private final Catalog catalog;
 
     /** Each member has one question open, which bounds it. */
     private final BlockingQueue<Heard> inbox = new LinkedBlockingQueue<>();
@@ -91,6 +101,9 @@ final class CandidateNode {
         rosters = new LatestRoster(seat.roster(), later -> RosterStore.keepIfLater(later, config));
         self = LocalIdentity.ofFutureNode(rosters, seat.groupId(), config.keys().signing());
         sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
+        report = new CandidateReport(config);
+        ports = new CandidatePorts(config, self, transport, LIMITS);
+        catalog = new Catalog(seat.roster());
     }
 
     /**
@@ -99,7 +112,11 @@ final class CandidateNode {
      * @param groups how many the process hosts
      */
     static void run(
-            NodeConfig config, int groups, BooleanSupplier isCalledOff, Thread.UncaughtExceptionHandler onFailure)
+            NodeConfig config,
+            int groups,
+            NodePorts httpPorts,
+            BooleanSupplier isCalledOff,
+            Thread.UncaughtExceptionHandler onFailure)
             throws InterruptedException {
         LOG.info(
                 "This node has no seat in exchange {} yet. It fetches the history of group {} once a quorum has approved the"
@@ -115,6 +132,13 @@ final class CandidateNode {
             Transport transport =
                     parts.add(new Transport("candidate", config.threads().peers()), Transport::close);
             var node = new CandidateNode(config, isCalledOff, transport);
+            parts.add(node.ports, CandidatePorts::close);
+            if (config.httpListen() != null) {
+                parts.add(
+                        httpPorts.serve(config.httpListen(), config.seat().groupId(), node.report.routes()),
+                        Runnable::run);
+            }
+            node.tryItsSeat();
             node.hearAQuorum();
             if (node.goesOn()) {
                 node.fetchInto(node.openStore(groups, parts, onFailure));
@@ -181,16 +205,17 @@ final class CandidateNode {
     }
 
     private void fetchInto(Store store) throws InterruptedException {
+        RecoveredState recovered = store.recovered();
+        recovered.governance().forEach(catalog::apply);
         var candidate = new Candidate(
                 seat,
                 rosters,
-                store.recovered(),
+                recovered,
                 store,
                 (member, question) -> sources.get(member).ask(question));
         long lookedAt = nowMicros();
-        long reportedAt = lookedAt;
+        long triedAt = lookedAt - LOOK_MICROS;
         boolean hasRoom = true;
-        boolean wasCaughtUp = false;
         while (goesOn()) {
             long now = nowMicros();
             if (now - lookedAt >= NodeDurations.UPKEEP_MICROS) {
@@ -200,22 +225,46 @@ final class CandidateNode {
             if (hasRoom && store.pressure() == 0) {
                 candidate.step(now);
             }
-            if (candidate.isCaughtUp(now) != wasCaughtUp || (!wasCaughtUp && now - reportedAt >= REPORT_MICROS)) {
-                wasCaughtUp = candidate.isCaughtUp(now);
-                reportedAt = now;
-                LOG.info(
-                        "This node has fetched {} MiB, and {}",
-                        candidate.bytesFetched() / Limits.MIB,
-                        wasCaughtUp
-                                ? "has caught up. Once all your nodes have, run `tally roster accept`."
-                                : hasRoom ? "has not caught up." : "waits for room on its disk.");
+            if (now - triedAt >= LOOK_MICROS) {
+                triedAt = now;
+                followGovernance(store);
+                tryItsSeat();
             }
+            report.onProgress(candidate.bytesFetched(), candidate.isCaughtUp(now), hasRoom, ports);
             Heard heard = inbox.poll(STEP_MILLIS, TimeUnit.MILLISECONDS);
             if (heard != null && heard.answer != null) {
                 candidate.onAnswer(heard.member, heard.answer, nowMicros());
             } else if (heard != null) {
                 candidate.onFailure(heard.member, nowMicros());
             }
+        }
+    }
+
+    private void followGovernance(Store store) {
+        while (catalog.head().height() < store.height(Catalog.GOVERNANCE_PARTITION)) {
+            store
+                    .read(Catalog.GOVERNANCE_PARTITION, catalog.head().height(), Limits.MIB)
+                    .orElseThrow()
+                    .batches()
+                    .stream()
+                    .filter(batch -> batch.height() > catalog.head().height())
+                    .forEach(catalog::apply);
+        }
+    }
+
+    /** It goes on fetching whatever the outcome, so that its operator can mend the fault meanwhile. */
+    private void tryItsSeat() {
+        VerifyingKey own = config.keys().signing().verifyingKey();
+        try {
+            ports.holdFor(catalog.decisions()
+                    .approvedSeatsAt(System.currentTimeMillis())
+                    .filter(change -> Stream.ofNullable(change.nodeIn(seat.groupId()))
+                            .anyMatch(node -> node.keys().signing().equals(own)))
+                    .findFirst()
+                    .orElse(null));
+            report.onObstacle(null);
+        } catch (ConfigException e) {
+            report.onObstacle(e.getMessage());
         }
     }
 

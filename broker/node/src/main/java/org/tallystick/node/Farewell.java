@@ -52,22 +52,24 @@ final class Farewell {
     }
 
     /** Returns at once if the key has been destroyed, or if a later change shows that the members know. */
-    static void tell(Seat seat, GroupFiles files, BooleanSupplier isCalledOff) throws InterruptedException {
+    static void tell(Seat seat, Stream<SigningKey> keys, BooleanSupplier isCalledOff) throws InterruptedException {
         Roster roster = seat.roster();
         KeyPeriod last = roster.keyPeriods(seat.groupId(), seat.member()).stream()
                 .filter(key -> key.through() == roster.epoch() - 1)
                 .findFirst()
                 .orElse(null);
-        Optional<SigningKey> key = Stream.of(files.keys(), files.next())
-                .filter(Objects::nonNull)
-                .flatMap(Farewell::keyIn)
-                .filter(held -> last != null && held.verifyingKey().equals(last.key()))
+        Optional<SigningKey> key = keys.filter(
+                        held -> last != null && held.verifyingKey().equals(last.key()))
                 .findFirst();
         if (key.isPresent()) {
             LOG.info(
                     "{}. This node stops as soon as {} of the other members know that.", headline(seat), seat.quorum());
             tell(seat, key.get(), isCalledOff);
         }
+    }
+
+    static Stream<SigningKey> keysIn(GroupFiles files) {
+        return Stream.of(files.keys(), files.next()).filter(Objects::nonNull).flatMap(Farewell::keyIn);
     }
 
     private static Stream<SigningKey> keyIn(Path file) {

@@ -97,6 +97,29 @@ public final class FirstStart {
         }
     }
 
+    /**
+     * Makes the checks of {@link #admit}, and changes nothing.
+     *
+     * @throws ConfigException if one fails, or if a candidate would start as a member that has lost its disk
+     */
+    void rehearse() throws IOException {
+        MarkPlace.ON_THIS_MACHINE.requireLasting(config.markFolder(), config.dataFolder());
+        if (Files.exists(config.markFolder())) {
+            RollbackMark.requireWritable(RollbackMark.fileOf(config));
+        }
+        if (!isDue() && config.isCandidate()) {
+            throw new ConfigException(
+                    mark.hasBegun()
+                            ? "This node has run as a member before, as " + RollbackMark.fileOf(config)
+                                    + " or its data folder shows,"
+                                    + " so it would count as one that has lost its disk. Have the seat proposed anew, with new keys and a new data folder,"
+                                    + " and delete that file."
+                            : "This node has no permit for its first start, so it would count as a member that has lost its disk."
+                                    + " A copy of the permit does not count. If these keys have never voted, and no other machine will use them, run `: > "
+                                    + config.keyFile() + SUFFIX + "`.");
+        }
+    }
+
     /** @throws ConfigException if only the operator can tell, or the permit cannot be used up */
     boolean isDue() throws IOException {
         Seat seat = config.seat();
@@ -105,6 +128,8 @@ public final class FirstStart {
                 seat.member() >= seat.roster().seatHistory().founders().size();
         if (mark.hasBegun()) {
             return false;
+        } else if (config.isCandidate()) {
+            return hasPermit();
         } else if (isNewSeat || !Files.exists(stamp)) {
             // Later keys of a seat join a group that has voted before them.
             return seat.roster().keyPeriods(seat.groupId(), seat.member()).size() == 1 && hasPermit();

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.ConfigException;
 import org.tallystick.config.JsonSection;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.roster.Address;
@@ -48,6 +49,28 @@ public record GroupFiles(Path keys, @Nullable Path next, Path data, int portOffs
     /** A folder of keys with no list stands for all the founding groups. */
     static boolean hasFolders(JsonSection in) {
         return in.has("groups") || (in.has("keys") && Files.isDirectory(in.path("keys")));
+    }
+
+    /**
+     * For a newcomer, which makes keys for the added groups too. With no list it would take its seat in those, and never vote there.
+     *
+     * @throws ConfigException if it has such a key
+     */
+    static void requireNoKeyLeftOut(JsonSection in) {
+        if (in.has("groups") || !hasFolders(in)) {
+            return;
+        }
+        int founding = listedIn(in, Integer.MAX_VALUE).size();
+        List<Integer> added = IntStream.iterate(
+                        founding, group -> Files.exists(keyFile(in.path("keys"), group)), group -> group + 1)
+                .boxed()
+                .toList();
+        if (!added.isEmpty()) {
+            throw in.wrong(
+                    "keys",
+                    "has keys for the added groups " + added + ", which this node would not run. List all its groups in"
+                            + " \"groups\", and set \"charters\" to a copy of a member's folder of charters");
+        }
     }
 
     static GroupFiles of(JsonSection in, int group) {

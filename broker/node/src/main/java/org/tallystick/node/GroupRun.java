@@ -1,18 +1,29 @@
 package org.tallystick.node;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.StorageException;
 
-/** Keeps one group's {@link Node} running, and starts it anew whenever the roster replaces it. That disturbs no other group. */
+/**
+ * Keeps one group's {@link Node} running, and starts it anew whenever the roster replaces it. That disturbs no other group.
+ *
+ * <p>The other members decide when the exchange changes its size, and all nodes start anew then. So such a start reads no setting, opens
+ * no key and refuses nothing (P8). The files are read again only when the roster changes this very node.
+ */
 final class GroupRun implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRun.class);
+    private static final Duration RETRY_GAP = Duration.ofSeconds(1);
+    private static final String STARTING = "It is starting.";
 
     /** See {@link CandidateNode#run}. */
     interface CandidateRun {
@@ -25,6 +36,7 @@ final class GroupRun implements Runnable {
     private volatile boolean isAskedToStop;
     private volatile @Nullable Node current;
     private volatile @Nullable RuntimeException refusal;
+    private volatile String obstacle = STARTING;
 
     /** @param configs reads the group's configuration as it is now, and checks it against the process */
     GroupRun(Supplier<NodeConfig> configs, Function<NodeConfig, Node> starter, CandidateRun candidacy) {
@@ -37,45 +49,93 @@ final class GroupRun implements Runnable {
     @Override
     public void run() {
         try {
+            NodeConfig last = null;
             while (!isAskedToStop && refusal == null) {
-                runUntilReplaced();
+                last = runUntilReplaced(last);
             }
         } catch (InterruptedException e) {
             throw new IllegalStateException("Nothing interrupts a group's thread", e);
         }
     }
 
-    private void runUntilReplaced() throws InterruptedException {
+    /** Returns the configuration that it ran with, or null if it was refused. */
+    private @Nullable NodeConfig runUntilReplaced(@Nullable NodeConfig last) throws InterruptedException {
         NodeConfig config;
         Node node;
         try {
-            // Once the roster has changed the group's keys or addresses, this finds the next ones or says why it cannot
-            // go on.
-            config = configs.get();
+            Optional<NodeConfig> kept = Optional.ofNullable(last).flatMap(GroupRun::underTheLatestRoster);
+            config = kept.orElseGet(this::readFiles);
             if (config.isCandidate()) {
                 candidacy.run(config, () -> isAskedToStop);
-                return;
+                return config;
             }
-            Preflight.awaitAddresses(config, () -> isAskedToStop);
-            if (isAskedToStop) {
-                return;
-            }
-            node = starter.apply(config);
+            node = start(config, kept.isPresent());
         } catch (DepartedException e) {
-            Farewell.tell(e.seat(), e.files(), () -> isAskedToStop);
+            Farewell.tell(e.seat(), e.keys(), () -> isAskedToStop);
             refusal = e;
-            return;
+            return null;
         } catch (ConfigException | StorageException e) {
             refusal = e;
-            return;
+            return null;
         }
+        if (node != null) {
+            serve(node, config.handOverLimit());
+        }
+        return config;
+    }
+
+    private static Optional<NodeConfig> underTheLatestRoster(NodeConfig last) {
+        Seat seat = last.seat();
+        Roster latest = RosterStore.latestOf(seat.roster(), last.dataFolder(), last.markFolder(), last.keyFile());
+        if (!last.isCandidate() && latest.hasLeft(seat.member())) {
+            throw new DepartedException(
+                    new Seat(latest, seat.groupId(), seat.member()),
+                    last.dataFolder(),
+                    () -> Stream.of(last.keys().signing()));
+        }
+        return last.under(latest);
+    }
+
+    /** Once the roster has changed the group's keys or addresses, this finds the next ones or says why it cannot go on. */
+    private NodeConfig readFiles() {
+        NodeConfig config = configs.get();
+        config.secrets().readIfThere();
+        return config;
+    }
+
+    /** Returns null if it is asked to stop first. */
+    private @Nullable Node start(NodeConfig config, boolean wasRunning) throws InterruptedException {
+        while (true) {
+            Preflight.awaitAddresses(config, () -> isAskedToStop);
+            if (isAskedToStop) {
+                return null;
+            }
+            try {
+                return starter.apply(config);
+            } catch (ConfigException e) {
+                if (!wasRunning) {
+                    throw e;
+                }
+                // Such as a port that another program has taken in the moment in which it was free.
+                String problem = "It has not started again, and keeps trying. " + e.getMessage();
+                if (!problem.equals(obstacle)) {
+                    LOG.warn("Group {}: {}", config.seat().groupId(), problem);
+                }
+                obstacle = problem;
+                Thread.sleep(RETRY_GAP);
+            }
+        }
+    }
+
+    private void serve(Node node, Duration handOverLimit) throws InterruptedException {
         try (node) {
             current = node;
+            obstacle = STARTING;
             if (!isAskedToStop) {
                 node.awaitReplacement();
             }
             if (isAskedToStop) {
-                leave(node, config.handOverLimit());
+                leave(node, handOverLimit);
             }
         } finally {
             current = null;
@@ -106,6 +166,12 @@ final class GroupRun implements Runnable {
 
     boolean isServing() {
         return current != null;
+    }
+
+    /** For its operator, while it is not serving. */
+    String whyNotServing() {
+        RuntimeException refused = refusal;
+        return refused == null ? obstacle : "It is not running. " + refused.getMessage();
     }
 
     /** Why the group could not start, if so. */

@@ -22,7 +22,7 @@ import org.tallystick.storage.device.StorageException;
 
 /**
  * The groups that one process hosts. It follows the lists in its configuration files: a group that is taken off one hands over and
- * stops, and one that is put back starts. A group that cannot start is tried again when its file changes, or every few seconds if its disk is at fault. The others go on.
+ * stops, and one that is put back starts. A group that cannot start is tried again when its file changes, or every few seconds if its disk or a port is at fault. The others go on.
  */
 final class HostedGroups {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
@@ -38,7 +38,7 @@ final class HostedGroups {
 
     private final Function<NodeConfig, Interceptors> interceptors;
     private final Thread.UncaughtExceptionHandler onFailure;
-    private final Map<Path, Listing> listings = new TreeMap<>();
+    private final Map<Path, Listing> listings = new ConcurrentSkipListMap<>();
     private final int places;
     private final Map<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Map<Integer, Hosted> reported = new HashMap<>();
@@ -119,10 +119,6 @@ final class HostedGroups {
     }
 
     private void list(Path file, Listing listing) {
-        if (listing.groups.size() > listing.places) {
-            throw new ConfigException(file + " lists " + listing.groups.size() + " groups now, and the node has"
-                    + " divided its heap and its disk among " + listing.places + ". Restart it to host them all.");
-        }
         listings.forEach((other, its) -> {
             if (!other.equals(file) && its.groups.stream().anyMatch(listing.groups::contains)) {
                 throw new ConfigException(file + " and " + other + " list the same group. A node hosts each group once,"
@@ -130,6 +126,14 @@ final class HostedGroups {
             }
         });
         listings.put(file, listing);
+        if (listing.groups.size() > listing.places) {
+            LOG.warn(lackOfPlaces(file, listing));
+        }
+    }
+
+    private static String lackOfPlaces(Path file, Listing listing) {
+        return file + " lists " + listing.groups.size() + " groups now, and the node has"
+                + " divided its heap and its disk among " + listing.places + ". Restart it to host them all.";
     }
 
     private void dropIfDue(int group, Hosted each) {
@@ -143,17 +147,21 @@ final class HostedGroups {
             hosted.remove(group);
         } else if (each.equals(reported.get(group))
                 && (listing.modifiedMillis != each.modifiedMillis
-                        || (each.run.refusal() instanceof StorageException
+                        || (mayPass(each.run.refusal())
                                 && System.nanoTime() - each.startedNanos > RETRY_GAP.toNanos()))) {
             hosted.remove(group);
         }
+    }
+
+    private static boolean mayPass(@Nullable RuntimeException refusal) {
+        return refusal instanceof StorageException || refusal instanceof BusyPortException;
     }
 
     private void start(Path file, Listing listing, int group) {
         var run = new GroupRun(
                 () -> admitted(NodeConfig.read(file, group, listing.places)),
                 config -> Node.start(config, sharedParts(config), interceptors.apply(config), onFailure),
-                (config, isCalledOff) -> CandidateNode.run(config, places, isCalledOff, onFailure));
+                (config, isCalledOff) -> CandidateNode.run(config, places, httpPorts, isCalledOff, onFailure));
         Thread thread = Thread.ofPlatform().name("group-" + group).unstarted(() -> {
             if (places > 1) {
                 LogLines.nameGroup(group);
@@ -166,9 +174,9 @@ final class HostedGroups {
     }
 
     private synchronized NodeConfig admitted(NodeConfig config) {
-        if (first == null || first.isCandidate()) {
+        if (first == null) {
             first = config;
-            LogLines.nameNode(config.seat(), places);
+            LogLines.nameNode(config.memberName(), config.seat().groupId(), places);
         }
         Preflight.requireOneMember(first, config);
         Preflight.requireResources(config, places);
@@ -195,7 +203,7 @@ final class HostedGroups {
                         "Group {} is not running. {}{}",
                         entry.getKey(),
                         refusal.getMessage(),
-                        isAnyLeft && refusal instanceof ConfigException
+                        isAnyLeft && !mayPass(refusal)
                                 ? " The other groups go on. Save " + entry.getValue().file + " to try this one again."
                                 : "");
             }
@@ -207,12 +215,17 @@ final class HostedGroups {
     /** By group, why each that should be running is not. Any thread may ask. */
     private Map<Integer, String> absentees() {
         var reasons = new TreeMap<Integer, String>();
-        hosted.forEach((group, each) -> {
-            RuntimeException refusal = each.run.refusal();
-            if (!each.run.isServing() && !each.run.isAskedToStop()) {
-                reasons.put(group, refusal == null ? "It is starting." : "It is not running. " + refusal.getMessage());
+        listings.forEach((file, listing) -> listing.groups.forEach(group -> {
+            Hosted each = hosted.get(group);
+            if (each == null) {
+                boolean hasAPlace = listing.groups.size() <= listing.places;
+                reasons.put(
+                        group,
+                        hasAPlace ? "It is about to start." : "It is not running. " + lackOfPlaces(file, listing));
+            } else if (!each.run.isServing()) {
+                reasons.put(group, each.run.whyNotServing());
             }
-        });
+        }));
         return reasons;
     }
 }

@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
      * @throws StorageException if the data folder cannot be used
      */
     public static Node start(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
+        config.secrets().readIfThere();
         var node = new Node(new RosterStore(config, onFailure));
         var shared = node.parts.add(new SharedParts(config, 1, new NodePorts(), onFailure), SharedParts::close);
         return start(node, config, shared, interceptors, onFailure);
@@ -168,7 +169,7 @@ public final class Node implements AutoCloseable {
                 platform.peerLoops,
                 platform.outbound,
                 children,
-                parts.add(new CandidateLinks(seat, node.candidates()), CandidateLinks::close),
+                new CandidateLinks(seat, node.candidates(), platform, platform.self, platform.peerLoops),
                 introductions,
                 platform.replicaThread,
                 interceptors::fromPeers,
@@ -191,6 +192,7 @@ public final class Node implements AutoCloseable {
         Gauge.builder("groups.not-running", shared.httpPorts::groupsNotRunning).register(meters);
         new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
+        Preflight.warnOfResources(config, shared.groups, watch, node.candidates()::approvedNodes);
         DiskProbe diskProbe = parts.add(new DiskProbe(config.dataFolder()), DiskProbe::close);
         diskProbe.start();
         var healthSampler = new HealthSampler(
@@ -251,11 +253,7 @@ public final class Node implements AutoCloseable {
         try {
             parts.add(port.listen(new InetSocketAddress(address.host(), address.port())), Listener::close);
         } catch (IOException e) {
-            throw new ConfigException(
-                    "Cannot listen for " + whom + " on " + address + ": " + e.getMessage()
-                            + ". No data was changed. If another program uses the port, stop it. If the address is not this"
-                            + " machine's, set \"peerListen\" and \"clientListen\" in the node's configuration.",
-                    e);
+            throw new BusyPortException(whom, address, e);
         }
     }
 }

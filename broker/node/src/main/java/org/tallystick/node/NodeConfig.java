@@ -7,6 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.CharterFile;
@@ -14,6 +15,7 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.config.JsonFile;
 import org.tallystick.config.JsonSection;
 import org.tallystick.config.KeyFile;
+import org.tallystick.config.NodeSecrets;
 import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.crypto.Digest;
@@ -33,7 +35,9 @@ import org.tallystick.storage.archive.KeepPolicy;
  * What a node's configuration file says for one of its groups, read and checked. docs/reference/node.md lists the settings.
  *
  * @param file where it was read from
+ * @param memberName the roster has it only once the member has its seat
  * @param keyFile what "keys" names, which may be gone once the node runs with its next keys
+ * @param secrets it has not been read yet
  * @param markFolder where the {@link RollbackMark} lies
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
@@ -48,9 +52,11 @@ public record NodeConfig(
         Path file,
         Path rosterFile,
         Seat seat,
+        String memberName,
         PrivateKeys keys,
         Path keyFile,
         Path keyFileInUse,
+        SecretFile secrets,
         Path dataFolder,
         Path markFolder,
         Address peerListen,
@@ -68,6 +74,9 @@ public record NodeConfig(
         Tuning tuning) {
     private static final String KIND = "node configuration";
     private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
+
+    /** Where a candidate listens if its file does not say. Only the proposal for its seat has its addresses. */
+    public static final Address AS_PROPOSED = new Address("as-proposed", 1);
 
     /**
      * How many threads do each kind of work that can be shared out.
@@ -104,12 +113,70 @@ public record NodeConfig(
 
     /** One group's part. A file with folders for its groups need not list it now. */
     public static NodeConfig read(Path file, int group) {
-        return read(file, group, groupsIn(file).size()).seated();
+        return readEvenAsACandidate(file, group).seated();
     }
 
-    /** True while its member is {@code "joining"}. Its seat is then the one after the roster's last, and it has no addresses. */
-    boolean isCandidate() {
+    public static NodeConfig readEvenAsACandidate(Path file, int group) {
+        return read(file, group, groupsIn(file).size());
+    }
+
+    /** True while its member is {@code "joining"}. Its seat is then the one after the roster's last, and its addresses may be {@link #AS_PROPOSED}. */
+    public boolean isCandidate() {
         return !seat.generation().hasSeat(seat.member());
+    }
+
+    /**
+     * The same settings and keys under a later roster, with no file read. Empty if that changes this very node, or takes its seat away.
+     */
+    Optional<NodeConfig> under(Roster later) {
+        int member = later.memberNames().indexOf(memberName);
+        if (!later.hasSeat(member)) {
+            return isCandidate() && !later.isFormerMember(memberName)
+                    ? Optional.of(
+                            with(new Seat(later, seat.groupId(), later.members().size()), peerListen, clientListen))
+                    : Optional.empty();
+        }
+        NodeEntry listed = later.group(seat.groupId()).node(member);
+        boolean isUnchanged = listed.keys().equals(keys.publicKeys())
+                && (isCandidate()
+                        || later.seatHistory().lastChangeOfNode(seat.groupId(), member)
+                                <= seat.roster().epoch());
+        return isUnchanged ? Optional.of(listedAs(listed, new Seat(later, seat.groupId(), member))) : Optional.empty();
+    }
+
+    /** With that entry's addresses where it had none. */
+    NodeConfig listedAs(NodeEntry listed, Seat next) {
+        return with(
+                next,
+                peerListen.equals(AS_PROPOSED) ? listed.peerAddress() : peerListen,
+                clientListen.equals(AS_PROPOSED) ? listed.clientAddress() : clientListen);
+    }
+
+    private NodeConfig with(Seat next, Address forPeers, Address forClients) {
+        return new NodeConfig(
+                file,
+                rosterFile,
+                next,
+                memberName,
+                keys,
+                keyFile,
+                keyFileInUse,
+                secrets,
+                dataFolder,
+                markFolder,
+                forPeers,
+                forClients,
+                httpListen,
+                console,
+                ownNodes,
+                maxClients,
+                acceptsSmallHeap,
+                diskMibPerSecond,
+                handOverLimit,
+                threads,
+                scrub,
+                cold,
+                tuning);
     }
 
     private NodeConfig seated() {
@@ -127,10 +194,10 @@ public record NodeConfig(
         return config;
     }
 
-    /** The part of each group that these files list. */
+    /** The part of each group that these files list. Its member may be joining. */
     public static List<NodeConfig> readAll(List<Path> files) {
         return files.stream()
-                .flatMap(file -> groupsIn(file).stream().map(group -> read(file, group)))
+                .flatMap(file -> groupsIn(file).stream().map(group -> readEvenAsACandidate(file, group)))
                 .toList();
     }
 
@@ -144,7 +211,7 @@ public record NodeConfig(
 
     /** Names this node's files outside its data folder, which may share a folder with those of other nodes. */
     String seatName() {
-        return seat.roster().memberName(seat.member()) + "-" + seat.groupId() + "-"
+        return memberName + "-" + seat.groupId() + "-"
                 + seat.roster().exchange().toString().substring(0, 16);
     }
 
@@ -205,12 +272,15 @@ public record NodeConfig(
         boolean isCandidate = in.flag("joining") && !roster.memberNames().contains(in.text("member"));
         var seat = new Seat(grown, group, isCandidate ? roster.members().size() : in.member("member", roster));
         HeldKeys inUse = isCandidate ? HeldKeys.in(files.keys()) : listedKeys(in, files, seat);
+        if (isCandidate) {
+            GroupFiles.requireNoKeyLeftOut(in);
+        }
         NodeEntry listed = isCandidate
-                ? new NodeEntry(inUse.keys.publicKeys(), new Address("unlisted", 1), new Address("unlisted", 2))
+                ? new NodeEntry(inUse.keys.publicKeys(), AS_PROPOSED, AS_PROPOSED)
                 : seat.group().node(seat.member());
         Address peerListen = files.listen(in, "peerListen", listed.peerAddress());
         Address clientListen = files.listen(in, "clientListen", listed.clientAddress());
-        if (peerListen.equals(clientListen)) {
+        if (peerListen.equals(clientListen) && !peerListen.equals(AS_PROPOSED)) {
             throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
         }
         Address httpListen = parseHttpListen(in);
@@ -224,9 +294,11 @@ public record NodeConfig(
                 file,
                 in.path("roster"),
                 seat,
+                in.text("member"),
                 inUse.keys,
                 files.keys(),
                 inUse.file,
+                new SecretFile(NodeSecrets.fileBeside(files.keys())),
                 files.data(),
                 parseMarkFolder(in, file),
                 peerListen,
@@ -296,7 +368,7 @@ public record NodeConfig(
             if (seat >= 0
                     && roster.hasLeft(seat)
                     && roster.seatHistory().lastHolderOf(seat).name().equals(name)) {
-                throw new DepartedException(new Seat(roster, group, seat), files);
+                throw new DepartedException(new Seat(roster, group, seat), files.data(), () -> Farewell.keysIn(files));
             } else if (seat >= 0 && !roster.memberName(seat).equals(name)) {
                 throw new ConfigException("The members have given the seat of " + name + " to "
                         + roster.seatHistory().lastHolderOf(seat).name()

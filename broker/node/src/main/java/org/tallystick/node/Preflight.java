@@ -7,8 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
@@ -16,8 +19,10 @@ import org.tallystick.config.Folders;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.node.work.Worker;
 import org.tallystick.storage.ReadOnlyStore;
 import org.tallystick.storage.device.FolderLock;
 import org.tallystick.storage.device.OverlayDisk;
@@ -92,25 +97,25 @@ public final class Preflight {
                   exchange  %s, signed by all %d members, fingerprint %s
                   listens   for peers on %s, for clients on %s
                   data      %s (%s)""".formatted(
-                        seat.roster().memberName(seat.member()),
+                        config.memberName() + (config.isCandidate() ? " (joining)" : ""),
                         seat.groupId(),
                         seat.roster().name(),
                         seat.memberCount(),
                         seat.roster().exchange(),
-                        config.peerListen(),
-                        config.clientListen(),
+                        describe(config.peerListen()),
+                        describe(config.clientListen()),
                         config.dataFolder(),
                         Files.exists(config.dataFolder()) ? "exists" : "will be made");
     }
 
-    /** @throws ConfigException if a start would refuse what the data folder holds, or the marks beside it */
+    private static String describe(Address listen) {
+        return listen.equals(NodeConfig.AS_PROPOSED) ? "the address in the proposal for its seat" : listen.toString();
+    }
+
+    /** @throws ConfigException if a start would refuse what the data folder holds or the marks beside it, or a candidate could not vote */
     public static void requireFolders(NodeConfig config) {
-        MarkPlace.ON_THIS_MACHINE.requireLasting(config.markFolder(), config.dataFolder());
-        if (Files.exists(config.markFolder())) {
-            RollbackMark.requireWritable(RollbackMark.fileOf(config));
-        }
         try {
-            var _ = new FirstStart(config).isDue();
+            new FirstStart(config).rehearse();
             if (!Files.isDirectory(config.dataFolder())) {
                 new ReportMark(config).requireKnownTo(JournalRecord.RecoveryStatus.NONE);
             } else if (!FolderLock.isHeld(config.dataFolder())) {
@@ -144,7 +149,12 @@ public final class Preflight {
     }
 
     static void requireOneMember(NodeConfig one, NodeConfig other) {
-        if (one.seat().member() != other.seat().member()
+        // A newcomer's groups learn of its seat one by one, so only a name tells who it is.
+        boolean isSameMember = one.memberName().equals(other.memberName())
+                || (!one.isCandidate()
+                        && !other.isCandidate()
+                        && one.seat().member() == other.seat().member());
+        if (!isSameMember
                 || !one.seat().roster().exchange().equals(other.seat().roster().exchange())) {
             throw new ConfigException(one.file() + " and " + other.file()
                     + " are not of the same member and exchange. Two members never share a node.");
@@ -153,13 +163,42 @@ public final class Preflight {
 
     /** @throws ConfigException if others could make this process run out of heap or of files */
     static void requireResources(NodeConfig config, int groups) {
-        requireHeap(config, groups, Runtime.getRuntime().maxMemory());
-        OpenFiles.requireEnough(FileLimit.ofThisProcess(), config.seat().size(), groups);
+        requireResources(config, groups, List.of());
+    }
+
+    private static void requireResources(NodeConfig config, int groups, List<NodeEntry> newcomers) {
+        requireHeap(config, groups, Runtime.getRuntime().maxMemory(), newcomers);
+        int nextSeats = config.isCandidate() || !newcomers.isEmpty() ? 1 : 0;
+        OpenFiles.requireEnough(FileLimit.ofThisProcess(), config.seat().size() + nextSeats, groups);
+    }
+
+    /**
+     * A node that runs goes on however the exchange grows. It warns once a seat is approved that it has too little for, and again once that is enacted.
+     */
+    static void warnOfResources(NodeConfig config, int groups, Worker timer, Supplier<List<NodeEntry>> newcomers) {
+        var checked = new AtomicReference<List<NodeEntry>>();
+        timer.every(Duration.ofSeconds(1), () -> {
+            List<NodeEntry> approved = newcomers.get();
+            try {
+                if (!approved.equals(checked.getAndSet(approved))) {
+                    requireResources(config, groups, approved);
+                }
+            } catch (ConfigException e) {
+                LOG.warn(
+                        "This node goes on, but its next start will be refused{}. {}",
+                        approved.isEmpty() ? "" : " once the approved seat is enacted",
+                        e.getMessage());
+            }
+        });
     }
 
     /** A group whose nodes all have one host is one party's, so nobody in it has a rival to fear. */
     static void requireHeap(NodeConfig config, int groups, long heapBytes) {
-        long hosts = config.seat().group().presentNodes().stream()
+        requireHeap(config, groups, heapBytes, List.of());
+    }
+
+    private static void requireHeap(NodeConfig config, int groups, long heapBytes, List<NodeEntry> newcomers) {
+        long hosts = Stream.concat(config.seat().group().presentNodes().stream(), newcomers.stream())
                 .map(node -> node.peerAddress().host())
                 .distinct()
                 .count();
@@ -195,6 +234,9 @@ public final class Preflight {
 
     /** On any free port, since the node itself may be holding its own. */
     private static void requireOwn(String setting, Address address) {
+        if (address.equals(NodeConfig.AS_PROPOSED)) {
+            return;
+        }
         try {
             new ServerSocket(0, 1, InetAddress.getByName(address.host())).close();
         } catch (IOException e) {

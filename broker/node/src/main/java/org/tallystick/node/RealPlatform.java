@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.KeyWrapping;
-import org.tallystick.config.NodeSecrets;
 import org.tallystick.config.grants.KeyKeeper;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
@@ -137,7 +136,7 @@ final class RealPlatform implements Platform {
         keyKeeper = new KeyKeeper(
                 seat.roster(),
                 seat.roster().memberName(seat.member()),
-                new SecretFile(NodeSecrets.fileBeside(config.keyFile())),
+                config.secrets(),
                 new SecureRandom(),
                 KeyWrapping::wrap);
         evidence = new EvidenceStore(config.dataFolder(), rosters, worker(Job.MONITORING), meters);

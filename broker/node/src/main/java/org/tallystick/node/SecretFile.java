@@ -15,9 +15,9 @@ import org.tallystick.config.Passphrase;
 
 /**
  * The member's secrets, from the file beside the node's key. It may come or change while the node runs, so each request compares its bytes.
- * A wrong file costs only the handing out of keys, and stops no node. For one thread at a time.
+ * A wrong file costs only the handing out of keys, and stops no node. It outlasts the restarts of its group, so a passphrase is typed once. Thread-safe.
  */
-final class SecretFile implements Supplier<NodeSecrets> {
+public final class SecretFile implements Supplier<NodeSecrets> {
     private static final Logger LOG = LoggerFactory.getLogger(SecretFile.class);
 
     private final Path file;
@@ -26,16 +26,19 @@ final class SecretFile implements Supplier<NodeSecrets> {
     private char @Nullable [] passphrase;
     private NodeSecrets secrets = NodeSecrets.NONE;
 
-    /** It reads the file now, while an operator may be there to type its passphrase. */
     SecretFile(Path file) {
         this.file = file;
+    }
+
+    /** Call it at the start, while an operator may be there to type its passphrase. */
+    synchronized void readIfThere() {
         if (Files.exists(file)) {
             refresh();
         }
     }
 
     @Override
-    public NodeSecrets get() {
+    public synchronized NodeSecrets get() {
         refresh();
         return secrets;
     }

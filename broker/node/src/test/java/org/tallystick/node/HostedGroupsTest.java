@@ -26,6 +26,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.doctor.Doctor;
+import org.tallystick.node.doctor.Finding;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
@@ -115,6 +116,47 @@ class HostedGroupsTest {
             assertThat(node.log()).contains("Stopped cleanly.");
             assertThat(exchange.unexpectedExits()).isEmpty();
         }
+    }
+
+    @Test
+    void aListedGroupThatDoesNotRunIsNeverPassedOverAndStartsOnceItsPortIsFree() throws Exception {
+        list("[0, 1]");
+        try (var exchange = exchange()) {
+            LocalNode node = exchange.node(0);
+            Address peers = files.roster().group(1).node(0).peerAddress();
+            try (var _ = new ServerSocket(peers.port(), 1, InetAddress.getByName(peers.host()))) {
+                node.start();
+                await(() -> node.log().contains("Group 1 is not running. Cannot listen for peers"));
+            }
+            await(() -> node.log().contains("listens for peers on " + peers));
+
+            list("[0, 1, 2]");
+            await(() -> node.log().contains("Restart it to host them all"));
+            await(() -> get("/metrics")
+                    .body()
+                    .lines()
+                    .anyMatch(line -> line.matches("tallystick_groups_not_running.* 1.0")));
+
+            assertThat(get("/ready?group=2").body()).contains("Restart it to host them all");
+            assertThat(Doctor.examine(files.configFile(0), null))
+                    .filteredOn(finding -> finding.text().startsWith("Group 2: It is running without this group"))
+                    .singleElement()
+                    .matches(finding -> finding.verdict() == Finding.Verdict.PROBLEM);
+        }
+    }
+
+    @Test
+    void aNewcomerIsRefusedIfItWouldLeaveOutAGroupThatItHasKeysFor() throws IOException {
+        Path keys = files.memberFolder(0).resolve("keys");
+        Files.writeString(files.configFile(0), """
+                { "roster": "../roster.json", "exchange": "%s", "member": "railway", "keys": "keys", "data": "data",
+                  "joining": true }""".formatted(files.roster().exchange()));
+        assertThat(Preflight.check(List.of(files.configFile(0)))).contains("railway (joining), group 2");
+
+        Files.copy(GroupFiles.keyFile(keys, 0), GroupFiles.keyFile(keys, GROUPS));
+
+        assertThatThrownBy(() -> Preflight.check(List.of(files.configFile(0))))
+                .hasMessageContainingAll("added groups [3]", "\"charters\"");
     }
 
     @Test

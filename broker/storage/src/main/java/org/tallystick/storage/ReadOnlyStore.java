@@ -49,15 +49,14 @@ public final class ReadOnlyStore implements AutoCloseable {
                     disk.describe(FolderStamp.FILE) + " is missing, so this is not a node's data folder.");
         }
         FolderStamp stamp = FolderStamp.read(disk);
-        if (!stamp.exchange().equals(roster.exchange())
-                || stamp.member() >= roster.members().size()) {
+        if (!stamp.exchange().equals(roster.exchange())) {
             throw new StorageException("The data folder is of the exchange with fingerprint " + stamp.exchange()
                     + ", and the roster is of " + roster.exchange() + ".");
         }
         return new Seat(roster, stamp.group(), stamp.member());
     }
 
-    /** Its roster may lack its group. */
+    /** Its roster may lack its group, and the seat itself. */
     public Seat seat() {
         return seat;
     }

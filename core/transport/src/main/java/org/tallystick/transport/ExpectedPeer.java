@@ -23,6 +23,18 @@ sealed interface ExpectedPeer {
         }
     }
 
+    record OfFutureNode(RemoteIdentity.FutureNode node) implements ExpectedPeer {
+        @Override
+        public boolean is(RemoteIdentity peer, Roster roster) {
+            return peer.equals(node);
+        }
+
+        @Override
+        public String describe(Roster roster) {
+            return "the node with the key that the proposal names in group " + node.group() + ".";
+        }
+    }
+
     record OfMirror(MirrorAddress mirror) implements ExpectedPeer {
         @Override
         public boolean is(RemoteIdentity peer, Roster roster) {

@@ -184,6 +184,18 @@ public final class Transport implements AutoCloseable {
         return connect(loop, self.certificate(), address, limits, greeting);
     }
 
+    /** The same for a future member's node. */
+    public Connection connect(
+            Loop loop,
+            LocalIdentity self,
+            RemoteIdentity.FutureNode node,
+            Address address,
+            LinkLimits limits,
+            ConnectionHandler handler) {
+        var greeting = new Greeting.Caller(self.rosters(), new ExpectedPeer.OfFutureNode(node), 0, handler);
+        return connect(loop, self.certificate(), address, limits, greeting);
+    }
+
     /** The same for a mirror, which proves itself as an app. */
     public Connection connect(
             Loop loop, LocalIdentity self, MirrorAddress mirror, LinkLimits limits, ConnectionHandler handler) {

@@ -14,6 +14,7 @@ import org.tallystick.consensus.joining.CandidateQuestion;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Seat;
 
 /** Serves this group's history to the node of a future member, once a quorum has approved its seat. Thread-safe. */
@@ -31,9 +32,10 @@ public final class CandidateServer {
     private final MeterRegistry meters;
     private long heightSeen;
     private long nextLookAt = Long.MIN_VALUE;
-    private volatile List<VerifyingKey> approved = List.of();
+    private volatile List<NodeEntry> approved = List.of();
     private volatile JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
     private volatile long caughtUpUntil = Long.MIN_VALUE;
+    private volatile long reachedUntil = Long.MIN_VALUE;
 
     CandidateServer(
             Seat seat, Platform platform, HistoryServer history, BooleanSupplier isCurrent, MeterRegistry meters) {
@@ -54,18 +56,35 @@ public final class CandidateServer {
             approved = catalog.decisions()
                     .approvedSeatsAt(platform.dateMillis())
                     .flatMap(change -> Stream.ofNullable(change.nodeIn(seat.groupId())))
-                    .map(node -> node.keys().signing())
                     .toList();
             if (!approved.isEmpty()) {
                 // Only an exchange that grows has this series. To register it again does nothing.
                 Gauge.builder("roster.candidate-caught-up", () -> isCandidateCaughtUp() ? 1 : 0)
+                        .register(meters);
+                Gauge.builder("roster.candidate-reached", () -> platform.nowMicros() < reachedUntil ? 1 : 0)
                         .register(meters);
             }
         }
     }
 
     public boolean admits(VerifyingKey key) {
-        return approved.contains(key);
+        return nodeWith(key).isPresent();
+    }
+
+    /** As the approved proposals give them in this group. */
+    public List<NodeEntry> approvedNodes() {
+        return approved;
+    }
+
+    public Optional<NodeEntry> nodeWith(VerifyingKey key) {
+        return approved.stream()
+                .filter(node -> node.keys().signing().equals(key))
+                .findFirst();
+    }
+
+    /** Whether the candidate has just proved its key at its proposed address. It listens there only while it could vote. */
+    public void onCalled(boolean wasReached) {
+        reachedUntil = wasReached ? platform.nowMicros() + WORD_LASTS_MICROS : Long.MIN_VALUE;
     }
 
     /** It reads the disk, and may wait for cold history. A node that is not current could state an old recovery, and so says nothing. */

@@ -89,6 +89,9 @@ public final class FolderAudit {
 
     /** A folder states only its seat, so it may be that of any member who has held that. */
     private static String holdersOf(int seat, Roster roster) {
+        if (seat >= roster.members().size()) {
+            return "a future member";
+        }
         return IntStream.rangeClosed(0, roster.epoch())
                 .filter(epoch -> roster.seatHistory().generationIn(epoch).hasSeat(seat))
                 .mapToObj(epoch -> roster.memberNameIn(epoch, seat))

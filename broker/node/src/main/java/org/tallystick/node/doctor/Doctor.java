@@ -66,13 +66,15 @@ public final class Doctor {
             Path configFile, int group, List<Integer> groups, @Nullable ClientProfile profile) {
         NodeConfig config;
         try {
-            config = NodeConfig.read(configFile, group);
+            config = NodeConfig.readEvenAsACandidate(configFile, group);
         } catch (ConfigException e) {
             return List.of(badFiles(e));
         }
         Optional<RunningNode> running = RunningNode.find(config);
         var findings = new ArrayList<>(keys(config, configFile));
-        running.map(RunningNode::finding).ifPresent(findings::add);
+        running.map(RunningNode::finding)
+                .or(() -> RunningNode.absenceOf(config, groups))
+                .ifPresent(findings::add);
         running.flatMap(RunningNode::load).ifPresent(findings::add);
         try {
             if (running.isEmpty()) {
@@ -82,7 +84,8 @@ public final class Doctor {
             findings.add(Finding.problem(
                     "start",
                     String.valueOf(e.getMessage()),
-                    "The node will not start as this user until that is mended."));
+                    "The node will not " + (config.isCandidate() ? "vote" : "start")
+                            + " as this user until that is mended."));
         }
         MemberChecks.Outcome members = MemberChecks.run(config, profile);
         findings.addAll(PortChecks.ofOwn(config, running.isPresent(), members.ownNodeAnswers()));
@@ -106,11 +109,10 @@ public final class Doctor {
 
     /** Reading the configuration has checked them. */
     private static List<Finding> keys(NodeConfig config, Path configFile) {
-        Seat seat = config.seat();
         Finding good = Finding.ok(
                 "keys",
-                "The key file is private, and holds the keys of "
-                        + seat.roster().memberName(seat.member())
+                "The key file is private"
+                        + (config.isCandidate() ? "" : ", and holds the keys of " + config.memberName())
                         + ". The roster is the one with your fingerprint, and every member has signed it.");
         Path authority = configFile.resolveSibling("authority.key");
         if (!Files.exists(authority)) {

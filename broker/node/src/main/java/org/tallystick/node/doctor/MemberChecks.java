@@ -45,7 +45,9 @@ final class MemberChecks {
         var statuses = new ArrayList<NodeStatus>();
         boolean isRunning;
         try (var probe = new StatusProbe(profile.withRoster(seat.roster()))) {
-            CompletableFuture<NodeStatus> own = probe.ask(seat.member(), seat.groupId(), false, PATIENCE);
+            CompletableFuture<NodeStatus> own = config.isCandidate()
+                    ? CompletableFuture.failedFuture(new IllegalStateException("A candidate serves no app"))
+                    : probe.ask(seat.member(), seat.groupId(), false, PATIENCE);
             Map<String, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
             for (int member : seat.seats().toArray()) {
                 if (member != seat.member()) {

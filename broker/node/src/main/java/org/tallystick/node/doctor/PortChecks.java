@@ -26,7 +26,8 @@ final class PortChecks {
         var findings = new ArrayList<Finding>();
         Address http = config.httpListen();
         // A running node is known by its answer there.
-        boolean mayBeRunning = !isRunning && isTaken(config.peerListen()) && isTaken(config.clientListen());
+        boolean mayBeRunning =
+                !isRunning && !config.isCandidate() && isTaken(config.peerListen()) && isTaken(config.clientListen());
         if (mayBeRunning && !answersApps.orElse(http == null)) {
             findings.add(Finding.problem(
                     SUBJECT,
@@ -70,8 +71,8 @@ final class PortChecks {
                         + seat.group().node(member).peerAddress())
                 .toList();
         if (silent.isEmpty()) {
-            return List.of(Finding.ok(
-                    "peers", "The peer ports of all " + (seat.generation().size() - 1) + " other members answer."));
+            return List.of(
+                    Finding.ok("peers", "The peer ports of all " + seat.peers().count() + " other members answer."));
         }
         boolean hasQuorum = seat.generation().size() - silent.size() >= seat.quorum();
         return List.of(new Finding(
@@ -83,6 +84,12 @@ final class PortChecks {
     }
 
     private static Finding own(String setting, Address address, boolean isRunning, Finding.Verdict ifUnusable) {
+        if (address.equals(NodeConfig.AS_PROPOSED)) {
+            return Finding.skipped(
+                    SUBJECT,
+                    "\"" + setting + "\" is the address in the proposal for the seat.",
+                    "The running node tries it once that is approved, and its log says how that went.");
+        }
         String name = "\"" + setting + "\" " + address;
         if (isRunning) {
             return isTaken(address)

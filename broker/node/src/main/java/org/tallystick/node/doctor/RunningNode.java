@@ -7,19 +7,24 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.monitor.ReplicaLoad;
 
-/** What the configured node says at {@code /ready}. */
+/**
+ * What the configured node says at {@code /ready}.
+ *
+ * @param obstacle why a candidate could not vote in its seat, or empty
+ */
 record RunningNode(
         boolean isReady,
         boolean isHealthy,
         boolean isHalted,
         String problem,
+        String obstacle,
         long openFileLimit,
         String cold,
         long replicaPercent) {
@@ -32,19 +37,15 @@ record RunningNode(
             return Optional.empty();
         }
         try {
-            JsonNode answer = ask(URI.create("http://" + config.httpListen() + "/ready?group="
-                    + config.seat().groupId()));
-            Seat seat = config.seat();
-            boolean isThisNode = answer.path("exchange")
-                            .asText()
-                            .equals(seat.roster().exchange().toString())
-                    && answer.path("member").asText().equals(seat.roster().memberName(seat.member()))
-                    && answer.path("group").asInt() == seat.groupId();
+            JsonNode answer = ask(config, config.seat().groupId());
+            boolean isThisNode = isOfTheMember(answer, config)
+                    && answer.path("group").asInt() == config.seat().groupId();
             var node = new RunningNode(
                     answer.path("ok").asBoolean(),
                     answer.path("healthy").asBoolean(),
                     answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
+                    answer.path("obstacle").asText(""),
                     answer.path("openFileLimit").asLong(),
                     answer.path("cold").asText(),
                     answer.path("replicaPercent").asLong());
@@ -54,7 +55,43 @@ record RunningNode(
         }
     }
 
+    /** For a group that was not found. It is a problem if the process answers for another group of the same file. */
+    static Optional<Finding> absenceOf(NodeConfig config, List<Integer> groups) {
+        if (config.httpListen() == null) {
+            return Optional.empty();
+        }
+        try {
+            for (int other : groups) {
+                if (other != config.seat().groupId() && isOfTheMember(ask(config, other), config)) {
+                    return Optional.of(Finding.problem(
+                            "node",
+                            "It is running without this group. "
+                                    + ask(config, config.seat().groupId())
+                                            .path("problem")
+                                            .asText(),
+                            "Until it runs, your member counts as failed there. See the node's log."));
+                }
+            }
+            return Optional.empty();
+        } catch (IOException | IllegalArgumentException noAnswer) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isOfTheMember(JsonNode answer, NodeConfig config) {
+        return answer.path("exchange")
+                        .asText()
+                        .equals(config.seat().roster().exchange().toString())
+                && answer.path("member").asText().equals(config.memberName());
+    }
+
     Finding finding() {
+        if (!obstacle.isEmpty()) {
+            return Finding.problem(
+                    "node",
+                    "It is running, but could not vote in its seat. " + obstacle,
+                    "Mend that before you accept the seat.");
+        }
         if (!isHealthy) {
             return Finding.problem(
                     "node", "It is running, but stuck. " + problem, "See its log and its disk, and restart it.");
@@ -93,7 +130,8 @@ record RunningNode(
         };
     }
 
-    private static JsonNode ask(URI uri) throws IOException {
+    private static JsonNode ask(NodeConfig config, int group) throws IOException {
+        URI uri = URI.create("http://" + config.httpListen() + "/ready?group=" + group);
         var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         http.setConnectTimeout(PATIENCE_MILLIS);
         http.setReadTimeout(PATIENCE_MILLIS);

@@ -19,6 +19,10 @@ final class SecretCheck {
 
     /** @param isNeeded whether the running node says that its member has announced an encryption key */
     static Optional<Finding> run(NodeConfig config, boolean isNeeded) {
+        if (config.isCandidate()) {
+            // The roster has no authority key to compare it with.
+            return Optional.empty();
+        }
         Path file = NodeSecrets.fileBeside(config.keyFile());
         Member member = config.seat().roster().members().get(config.seat().member());
         if (!Files.exists(file)) {

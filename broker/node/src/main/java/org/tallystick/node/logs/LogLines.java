@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 import org.slf4j.event.KeyValuePair;
-import org.tallystick.ledger.roster.Seat;
 
 /** Writes an event as text for people, or as one JSON object on one line. In neither can a message pass for another event. */
 public final class LogLines extends LayoutBase<ILoggingEvent> {
@@ -26,11 +25,11 @@ public final class LogLines extends LayoutBase<ILoggingEvent> {
     private boolean isJson;
 
     /** From now on, JSON lines say which node wrote them. They name the group of a node that has only one. */
-    public static void nameNode(Seat seat, int groups) {
+    public static void nameNode(String member, int group, int groups) {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
-            context.putProperty("member", seat.roster().memberName(seat.member()));
+            context.putProperty("member", member);
             if (groups == 1) {
-                context.putProperty(GROUP, Integer.toString(seat.groupId()));
+                context.putProperty(GROUP, Integer.toString(group));
             }
         }
     }

@@ -115,7 +115,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         if (nodesWith("recovery.missing-signatures") > group.maxFaulty() && nodesWith("recovery.awaited") == 0) {
             return Optional.of(
                     "Too few authority keys that are still in use have signed the last recovery, as far as the nodes know."
-                            + " New clients and rebuilt nodes need those signatures. See \"Signing again\" in docs/guides/recovery.md.");
+                            + " New clients and rebuilt nodes need those signatures. See \"Signing again\" in docs/reference/recovery.md.");
         }
         if (isCertifying()) {
             return nodesWith("recovery.unlogged") > group.maxFaulty()

@@ -2,34 +2,31 @@ package org.tallystick.node.peers;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.tallystick.consensus.joining.CandidateAnswer;
 import org.tallystick.consensus.joining.CandidateQuestion;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.CandidateServer;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.assembly.Platform;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.TransportException;
 
-/**
- * The member's end of a future member's connection. One answer is in the making at a time, and a rest as long follows it. So like a
- * peer that catches up, a candidate gets half a thread at most (P9).
- */
-public final class CandidateLinks implements AutoCloseable {
+/** The member's end of a future member's connection. */
+public final class CandidateLinks {
     private final Seat seat;
     private final CandidateServer server;
-    private final TaskScheduler reads = TaskScheduler.forReads("candidate-reads", 1, "a future member");
+    private final CandidateReads reads;
+    private final CandidateCalls calls;
     private final Map<RemoteIdentity, Connection> connections = new ConcurrentHashMap<>();
-    private final Set<RemoteIdentity> busy = ConcurrentHashMap.newKeySet();
 
-    public CandidateLinks(Seat seat, CandidateServer server) {
+    public CandidateLinks(Seat seat, CandidateServer server, Platform platform, LocalIdentity self, PeerLoops loops) {
         this.seat = seat;
         this.server = server;
+        reads = new CandidateReads(platform);
+        calls = new CandidateCalls(server, self, loops.forHandshakes());
     }
 
     /** One that has its seat by now is let in to be told so. */
@@ -53,10 +50,16 @@ public final class CandidateLinks implements AutoCloseable {
             @Override
             public void onFrame(Connection from, ByteBuffer payload) {
                 CandidateQuestion question = ByteReader.decode(payload, CandidateQuestion::read);
-                if (from.queuedBytes() == 0 && busy.add(peer)) {
-                    reads.execute(() -> answer(from, peer, question));
-                } else {
+                if (from.queuedBytes() > 0) {
                     from.close();
+                    return;
+                }
+                reads.answer(
+                        peer,
+                        () -> server.answer(peer.key(), question),
+                        answer -> answer.ifPresentOrElse(from::send, from::close));
+                if (question.isCaughtUp()) {
+                    calls.callIfDue(peer);
                 }
             }
 
@@ -65,24 +68,5 @@ public final class CandidateLinks implements AutoCloseable {
                 connections.remove(peer, closed);
             }
         };
-    }
-
-    private void answer(Connection to, RemoteIdentity.FutureNode peer, CandidateQuestion question) {
-        long startNanos = System.nanoTime();
-        Optional<CandidateAnswer> answer = Optional.empty();
-        try {
-            answer = server.answer(peer.key(), question);
-        } finally {
-            Optional<CandidateAnswer> made = answer;
-            reads.after((System.nanoTime() - startNanos) / 1000, () -> {
-                busy.remove(peer);
-                made.ifPresentOrElse(to::send, to::close);
-            });
-        }
-    }
-
-    @Override
-    public void close() {
-        reads.close();
     }
 }
