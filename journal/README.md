@@ -222,6 +222,7 @@ Read these first.
 
 | Page | What it records | State |
 |---|---|---|
+| [a-check-for-eight-cores](a-check-for-eight-cores.md) | The check has a small part for CI, and a large one for 32 cores. It amends [two-queues](two-queues.md). | Holds |
 | [closing-the-wrong-results](closing-the-wrong-results.md) | What became of the 31 wrong results, where the plan was wrong, and the runs on the merged fixes. | Holds |
 | [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
 | [two-stalls-of-a-rejoin](two-stalls-of-a-rejoin.md) | Two ways in which a wiped member could not rejoin an idle partition. | Holds |

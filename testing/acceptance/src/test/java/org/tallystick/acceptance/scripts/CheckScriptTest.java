@@ -161,6 +161,18 @@ class CheckScriptTest {
     }
 
     @Test
+    void aLargeJobRunsOnlyInItsOwnPartAndFailsThat() throws IOException {
+        String tests = "\n@Test\nvoid cheap() {}\n@Test\nvoid dear() { assert false; }";
+        addTest("testing/acceptance", "@Tag(\"split\")", "SplitTest", tests);
+        checkout.write("tools/large-tests.txt", "SplitTest#dear 200\n");
+        String command = "PATH=$PWD/bin:$PATH CHECK_SIZE=%s ./check --full";
+
+        assertThat(checkout.run(command.formatted("small")).succeeded().out()).contains("2 passed, 0 failed");
+        checkout.run(command.formatted("large")).failedSaying("FAILED  SplitTest:dear()", "0 passed, 1 failed");
+        checkout.run(command.formatted("medium")).failedSaying("small or large");
+    }
+
+    @Test
     void wrongArgumentsAreRefused() {
         check("--ful").failedSaying("no option --ful");
         check("core/one core/typo").failedSaying("no folder or file core/typo");

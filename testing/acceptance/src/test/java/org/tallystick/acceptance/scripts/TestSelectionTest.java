@@ -56,6 +56,19 @@ class TestSelectionTest {
         assertThat(list("--full")).containsAll(quick).doesNotHaveDuplicates();
     }
 
+    @Test
+    void theSmallAndTheLargePartTogetherAreTheFullCheckAndNoJobIsInBoth() throws IOException {
+        List<String> small = list(Map.of("CHECK_SIZE", "small"), "--full");
+        List<String> large = list(Map.of("CHECK_SIZE", "large"), "--full");
+
+        assertThat(Stream.concat(small.stream(), large.stream())).containsExactlyInAnyOrderElementsOf(list("--full"));
+        assertThat(small).containsAll(list());
+        assertThat(Files.readAllLines(TallyProcess.ROOT.resolve("tools/large-tests.txt")))
+                .as("each line of tools/large-tests.txt names one job")
+                .filteredOn(line -> !line.startsWith("#"))
+                .hasSameSizeAs(large);
+    }
+
     @Nested
     class ANestedTest {
         @Test
@@ -76,10 +89,14 @@ class TestSelectionTest {
     }
 
     private List<String> list(String... options) {
+        return list(Map.of(), options);
+    }
+
+    private List<String> list(Map<String, String> environment, String... options) {
         String script = TallyProcess.ROOT.resolve("tools/run-tests").toString();
         List<String> command =
                 Stream.concat(Stream.of(script, "--list"), Stream.of(options)).toList();
-        return TallyProcess.start(folder, Map.of(), command)
+        return TallyProcess.start(folder, environment, command)
                 .finish()
                 .succeeded()
                 .lines();
