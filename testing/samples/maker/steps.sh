@@ -136,6 +136,50 @@ make_apps_and_cold() {
     stop
 }
 
+# The samples that level 3 was the first to have.
+make_proofs_and_loss() {
+    # A checkpoint comes at least once a minute. Exports and anchors then hold some.
+    copy clean proofs
+    start
+    for member in "${members[@]}"; do
+        signed_by "$member" keys announce
+        signed_by "$member" credential issue desk --out "$member.profile"
+    done
+    tally topic create customs.keyed --partitions 4 --encrypted --readers customs,north-port --retention unlimited --profile customs.profile
+    for key in $(seq 0 7); do echo "keyed $key" | tally publish customs.keyed --key "key $key" --profile customs.profile; done
+    tally topic create customs.grouped --partitions 2 --retention unlimited
+    release customs.grouped 0 9
+    through_gateway client.profile KILL GroupMember customs.grouped 6
+    tally topic create customs.aged --retention 10000d
+    release customs.aged 0 4
+    sleep 70
+    release customs.aged 5 9
+    release customs.releases 10 14
+    tally export customs.aged --out aged.export
+    tally export customs.releases --partition 0 --out checkpoints.export
+    cp receipts/customs.releases-0-2.receipt anchored.receipt
+    tally anchor anchored.receipt
+    stop
+
+    # The backups lack "release 10" to "release 14". Other messages then take their offsets.
+    copy clean loss
+    for member in "${members[@]}"; do cp -a "$member/data" "$member/backup"; done
+    start
+    release customs.releases 10 14
+    stop
+    for member in "${members[@]}"; do rm -r "$member/data" && mv "$member/backup" "$member/data"; done
+    for member in "${members[@]}"; do tally recover report "$member/node.json" recovery --number 1; done
+    for member in "${members[@]}"; do tally recover supply "$member/node.json" recovery; done
+    for member in "${members[@]}"; do signed_by "$member" recover sign recovery; done
+    for member in "${members[@]}"; do tally recover enact "$member/node.json" recovery; done
+    start
+    await tally status
+    seq -f 'later %g' 10 14 | tally publish customs.releases --partition 0
+    through_gateway client.profile TERM CommitOffset 12 >/dev/null
+    signed_by customs recover record recovery
+    stop
+}
+
 # The samples that every level has besides "clean".
 make_the_usual() {
     copy clean mid-vote
@@ -194,7 +238,7 @@ make_the_usual() {
     stop
 
     mkdir "$work/vectors" && cd "$work/vectors"
-    cp -r "$old"/docs/vectors/{*.json,receipts,exports,evidence} .
+    cp -r "$old"/docs/vectors/* . && rm README.md
 }
 
 pack() {

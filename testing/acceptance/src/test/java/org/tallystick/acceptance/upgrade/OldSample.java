@@ -24,7 +24,7 @@ import org.tallystick.node.local.LocalNode;
 
 /** An exchange that an earlier release left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
 public final class OldSample implements AutoCloseable {
-    static final List<Integer> RELEASED_LEVELS = List.of(1, 2, 3);
+    static final List<Integer> RELEASED_LEVELS = List.of(1, 2, 3, 4);
 
     private static final Pattern MOVABLE_ADDRESS = Pattern.compile("127\\.0\\.0\\.1:[0-9]+");
 
