@@ -391,6 +391,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-core-405](bug-core-405.md) | CORE-405: on a line of 256 kbit/s, a publisher with a megabyte to send stops making progress |
 | [bug-core-407](bug-core-407.md) | CORE-407: a subscriber never gets past a batch that takes over a minute on its line |
 | [bug-lib-506](bug-lib-506.md) | LIB-506: with clocks a minute apart, the older process of a named ID fences the newer |
+| [bug-guest-301](bug-guest-301.md) | GUEST-301: renewing a guest doubled its numbered messages |
+| [bug-rev-313](bug-rev-313.md) | REV-313 and REV-310: a forbidden guest came back, and grants in force were called void |
 
 ## The Kafka gateway
 

@@ -16,6 +16,8 @@ const MOST_LISTED_CREDENTIALS = 16;
 const MOST_BATCH_BYTES = 2_097_152;
 /** Added to the length of a guest's name. */
 const GUEST = 2 ** 15;
+/** Added too if its credential renews an earlier one. */
+const RENEWAL = 2 ** 14;
 
 /** A `SliceHeader` with its `Authorship`. */
 export interface SignedSlice {
@@ -23,6 +25,7 @@ export interface SignedSlice {
   app: string;
   /** 0 unless the app is a guest. */
   guestUntilMillis: bigint;
+  isRenewal: boolean;
   signingKey: Bytes;
   encodedApp: Bytes;
   encodedPublisher: Bytes;
@@ -80,11 +83,16 @@ function readSliceStart(reader: Reader) {
   const member = reader.u8();
   const length = reader.u16();
   const isGuest = length >= GUEST;
-  const app = reader.name(isGuest ? length - GUEST : length);
+  const isRenewal = length >= GUEST + RENEWAL;
+  const app = reader.name(isGuest ? length % RENEWAL : length);
   const signingKey = reader.key();
   reader.key(); // agreement key
   const guestUntilMillis = isGuest ? reader.u64() : 0n;
   must(!isGuest || (guestUntilMillis > 0n && app !== "authority"), "a guest must expire, and cannot carry votes");
+  if (isRenewal) {
+    const firstUntilMillis = reader.u64();
+    must(firstUntilMillis > 0n && firstUntilMillis !== guestUntilMillis, "a renewal must have another expiry");
+  }
   const encodedApp = reader.since(start);
   const instance = reader.u64(63n);
   const expiresAtMillis = reader.u64();
@@ -97,6 +105,7 @@ function readSliceStart(reader: Reader) {
     member,
     app,
     guestUntilMillis,
+    isRenewal,
     signingKey,
     encodedApp,
     encodedPublisher,
@@ -300,6 +309,7 @@ export function readBatch(reader: Reader): Batch {
     must(reader.position - start <= MOST_BATCH_BYTES, "a batch is too large");
     must(slice.partition === header.partition, "a slice is in a batch of another partition");
     must(slice.guestUntilMillis === 0n || header.level >= 4, "a batch's level has no guests");
+    must(!slice.isRenewal || header.level >= 5, "a batch's level has no guests of that kind");
     leaves.push(sliceLeaf(slice, records));
     records += slice.count;
     return slice;

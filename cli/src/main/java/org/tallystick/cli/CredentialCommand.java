@@ -102,6 +102,8 @@ final class CredentialCommand {
         refuseTheOtherKindsName(isGuest, app, authorityFile, roster, roster.memberName(member));
         Function<AppId, TopicKeyring> keyringOf =
                 id -> lacksPass || isGuest ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
+        var record = new IssuedCredentials(authorityFile);
+        AppId issuedTo;
         if (publicKey == null) {
             ClientProfile profile = (isGuest
                             ? ClientProfile.issueToGuest(roster, member, authority, app, guestUntilMillis)
@@ -109,20 +111,26 @@ final class CredentialCommand {
                     .withMirrors(mirrors.parse(roster));
             profile = profile.withKeyring(
                     keyringOf.apply(profile.credential().app()).expecting(secretTopics.parse(roster, member)));
-            new IssuedCredentials(authorityFile)
-                    .add(roster, profile.credential().app());
+            issuedTo = profile.credential().app();
+            record.add(roster, issuedTo);
             profile.write(file, rosterFile);
         } else {
-            var id = new AppId(member, app, PublicFiles.readApp(publicKey), guestUntilMillis);
-            TopicKeyring issued = keyringOf.apply(id);
-            new IssuedCredentials(authorityFile).add(roster, id);
-            PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, id), issued);
+            issuedTo =
+                    record.asRenewal(roster, new AppId(member, app, PublicFiles.readApp(publicKey), guestUntilMillis));
+            TopicKeyring issued = keyringOf.apply(issuedTo);
+            record.add(roster, issuedTo);
+            PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, issuedTo), issued);
         }
         String name = roster.memberName(member) + "/" + app;
         System.out.println("Issued a credential to " + name + " in " + file + ".");
         if (isGuest) {
             System.out.println("It is a guest's, and expires at " + Instant.ofEpochMilli(guestUntilMillis)
                     + ". It has only the rights that `tally grant " + name + "` shows.");
+            System.out.println(
+                    issuedTo.isRenewal()
+                            ? "It renews an earlier one, so its publishers go on with their sequence numbers."
+                            : "It is the first for these keys in " + record.file()
+                                    + ", so its publishers number their messages from 0.");
         }
     }
 

@@ -103,7 +103,7 @@ final class GrantCommand implements Runnable {
                         grant.member() + "/" + grant.app(),
                         grant.right().name().toLowerCase(Locale.ROOT),
                         grant.topic(),
-                        Optional.ofNullable(grant.effectOn(catalog).objection())
+                        Optional.ofNullable(grant.whyVoidIn(catalog))
                                 .map(why -> "void, because " + why)
                                 .orElse("granted")));
         return table;

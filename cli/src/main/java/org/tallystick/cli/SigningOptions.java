@@ -22,8 +22,11 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.SetGuestRight;
 import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.governance.SetOwner;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.SeatChange;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -121,6 +124,9 @@ final class SigningOptions {
                         + FormatLevel.LATEST + ", and its nodes would stop at level " + raise.target()
                         + ". Upgrade your nodes first, and then use the new release's `tally`.");
             }
+            if (change instanceof SetOwner passing) {
+                refuseToReviveGuests(passing, source);
+            }
         }
         if (checkIfAResize(motion, source, overlaps) || !SeatChangeBuilder.isAskedBy(motion) || overlaps) {
             return;
@@ -130,6 +136,16 @@ final class SigningOptions {
         } else {
             System.err.println(
                     "Submit this only once `tally roster status` says that the roster's last change is complete.");
+        }
+    }
+
+    private static void refuseToReviveGuests(SetOwner passing, GovernanceSource source) {
+        List<SetGuestRight> revived = source.read(catalog ->
+                catalog.has(LevelRule.HEIRS_LOSE_VOID_GRANTS) ? List.of() : passing.voidGrantsOfTheHeir(catalog));
+        if (!revived.isEmpty()) {
+            throw new CommandException("Nothing was signed, because below format level 5 that would bring back the "
+                    + revived.getFirst().subject() + ", which its owner has forbidden. First " + passing.owner()
+                    + " must take that back, with `tally grant --take-back`.");
         }
     }
 

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
@@ -25,6 +26,7 @@ public final class IssuedCredentials {
      * @param key the app's signing key
      * @param authority the key that issued it
      * @param guestUntil null unless it is a guest's
+     * @param firstUntil the same, but for a renewal the expiry of the credential that it goes on from
      */
     public record Entry(
             Instant issuedAt,
@@ -33,7 +35,8 @@ public final class IssuedCredentials {
             String app,
             VerifyingKey key,
             VerifyingKey authority,
-            @Nullable Instant guestUntil) {}
+            @Nullable Instant guestUntil,
+            @Nullable Instant firstUntil) {}
 
     private final Path file;
 
@@ -55,12 +58,28 @@ public final class IssuedCredentials {
                 app.name(),
                 app.keys().signing().toString(),
                 roster.members().get(app.member()).authority().toString());
+        if (app.isGuest()) {
+            line += " " + Instant.ofEpochMilli(app.guestUntilMillis());
+        }
+        if (app.isRenewal()) {
+            line += " " + Instant.ofEpochMilli(app.firstUntilMillis());
+        }
         try {
-            AtomicFile.appendLine(
-                    file, app.isGuest() ? line + " " + Instant.ofEpochMilli(app.guestUntilMillis()) : line);
+            AtomicFile.appendLine(file, line);
         } catch (IOException e) {
             throw new ConfigException("Nothing was issued, because it cannot be recorded in " + file + ": " + e, e);
         }
+    }
+
+    /** The app as the renewal of the last guest's credential for its name and keys, or as it is if there has been none. */
+    public AppId asRenewal(Roster roster, AppId app) {
+        return of(roster.exchange(), roster.memberName(app.member()), app.name()).stream()
+                .filter(entry -> app.isGuest() && entry.key().equals(app.keys().signing()))
+                .flatMap(entry -> Stream.ofNullable(entry.firstUntil()))
+                .reduce((earlier, later) -> later)
+                .map(first ->
+                        new AppId(app.member(), app.name(), app.keys(), app.guestUntilMillis(), first.toEpochMilli()))
+                .orElse(app);
     }
 
     /** Oldest first. */
@@ -91,7 +110,7 @@ public final class IssuedCredentials {
         String[] fields = line.split(" ", -1);
         try {
             MalformedException.require(
-                    fields.length == 6 || fields.length == 7, "it needs six fields, and a guest's expiry");
+                    fields.length >= 6 && fields.length <= 8, "it needs six fields, and a guest's expiries");
             return new Entry(
                     Instant.parse(fields[0]),
                     Digest.fromHex(fields[1]),
@@ -99,7 +118,8 @@ public final class IssuedCredentials {
                     fields[3],
                     new VerifyingKey(HexFormat.of().parseHex(fields[4])),
                     new VerifyingKey(HexFormat.of().parseHex(fields[5])),
-                    fields.length == 7 ? Instant.parse(fields[6]) : null);
+                    fields.length > 6 ? Instant.parse(fields[6]) : null,
+                    fields.length > 6 ? Instant.parse(fields[fields.length - 1]) : null);
         } catch (MalformedException | IllegalArgumentException | DateTimeException e) {
             throw new ConfigException(file + " has a damaged line. Mend or remove it: " + line, e);
         }

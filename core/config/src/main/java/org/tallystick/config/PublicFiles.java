@@ -23,6 +23,7 @@ public final class PublicFiles {
     public record Issued(Credential credential, TopicKeyring keyring) {}
 
     private static final String GUEST_UNTIL = "guestUntil";
+    private static final String FIRST_UNTIL = "renewsOneUntil";
 
     private PublicFiles() {}
 
@@ -92,8 +93,10 @@ public final class PublicFiles {
 
     static Credential parseCredential(JsonSection in, Roster roster, PublicKeys keys) {
         int member = in.member("member", roster);
+        long until = in.has(GUEST_UNTIL) ? timeIn(in, GUEST_UNTIL) : AppId.NO_GUEST;
+        long firstUntil = until != AppId.NO_GUEST && in.has(FIRST_UNTIL) ? timeIn(in, FIRST_UNTIL) : until;
         var credential = new Credential(
-                new AppId(member, in.text("app"), keys, in.has(GUEST_UNTIL) ? guestUntilIn(in) : AppId.NO_GUEST),
+                new AppId(member, in.text("app"), keys, until, firstUntil),
                 new Signature(in.hex("credential", Signature.BYTES)));
         if (!credential.isValidIn(roster)) {
             throw in.wrong(
@@ -104,11 +107,11 @@ public final class PublicFiles {
         return credential;
     }
 
-    private static long guestUntilIn(JsonSection in) {
+    private static long timeIn(JsonSection in, String field) {
         try {
-            return Instant.parse(in.text(GUEST_UNTIL)).toEpochMilli();
+            return Instant.parse(in.text(field)).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
-            throw in.wrong(GUEST_UNTIL, "must be the time that the credential was issued with");
+            throw in.wrong(field, "must be the time that the credential was issued with");
         }
     }
 
@@ -117,12 +120,14 @@ public final class PublicFiles {
                 .put("member", roster.memberName(credential.app().member()))
                 .put("app", credential.app().name())
                 .put("credential", credential.issuerSignature().toString());
-        return credential.app().isGuest()
-                ? json.put(
-                        GUEST_UNTIL,
-                        Instant.ofEpochMilli(credential.app().guestUntilMillis())
-                                .toString())
-                : json;
+        AppId app = credential.app();
+        if (app.isGuest()) {
+            json.put(GUEST_UNTIL, Instant.ofEpochMilli(app.guestUntilMillis()).toString());
+        }
+        if (app.isRenewal()) {
+            json.put(FIRST_UNTIL, Instant.ofEpochMilli(app.firstUntilMillis()).toString());
+        }
+        return json;
     }
 
     static NodeEntry parseNode(JsonSection in) {

@@ -10,6 +10,7 @@ import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.LevelRule;
+import org.tallystick.ledger.roster.AppId;
 
 /**
  * Recovers from an app that puts a bad signature under tags that only some replicas accept. Those that cannot accept the
@@ -47,11 +48,11 @@ public final class BadSignatures {
         }
     }
 
-    /** Below level 4 a peer may find a guest malformed, and would hold that against this node. */
+    /** A peer of an earlier release may find a guest malformed, and would hold that against this node. */
     private boolean isReadableByAll(BadSignature badSignature) {
         Catalog catalog = core.partitions().catalog();
-        return !badSignature.header().publisher().app().isGuest()
-                || (catalog.head().height() > 0 && catalog.has(LevelRule.GUESTS));
+        AppId app = badSignature.header().publisher().app();
+        return !app.isGuest() || (catalog.head().height() > 0 && LevelRule.isKnownAt(catalog.level(), app));
     }
 
     /** Any of that member's unchecked slices may be as bad, and a batch that holds one may never find a quorum. */

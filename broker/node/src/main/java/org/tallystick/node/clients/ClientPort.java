@@ -119,10 +119,12 @@ public final class ClientPort implements Acceptor {
             throw new TransportException(Reason.UNREACHABLE, "it is about to start again with more members.");
         }
         // Its credential would go on to the peers, and one of an earlier release would find that malformed.
-        if (id.isGuest() && !LevelRule.GUESTS.holdsAt(serving.level())) {
+        if (!LevelRule.isKnownAt(serving.level(), id)) {
             throw new TransportException(
                     Reason.UNREACHABLE,
-                    "it admits guests only once the exchange has a topic, and is at format level 4.");
+                    id.isRenewal()
+                            ? "it admits a guest's renewal only once the exchange is at format level 5. Until then, use the earlier credential."
+                            : "it admits guests only once the exchange has a topic, and is at format level 4.");
         }
         String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
         if (objection != null) {

@@ -134,6 +134,17 @@ final class ReceiptVectors extends ProofVector.Maker {
         valid("guest", receiptOf.apply(guest), "'app':'forwarder','guestUntilMillis':'1800000001000'}");
         invalid("guest-as-a-full-app", receiptOf.apply(full), "credential");
         invalid("guest-with-a-later-expiry", receiptOf.apply(later), "credential");
+
+        var renewal = new AppId(0, full.name(), full.keys(), later.guestUntilMillis(), guest.guestUntilMillis());
+        Credential renewed = Credential.issue(proofFactory.roster, proofFactory.authorities.get(0), renewal);
+        valid(
+                "guest-renewed",
+                proofFactory
+                        .receipt(proofFactory.certified(
+                                proofFactory.batch(genesis, proofFactory.slice(renewed, "Book it"))))
+                        .encode(),
+                "'app':'forwarder','guestUntilMillis':'1800000001001'}");
+        invalid("guest-that-renews-itself", receiptOf.apply(renewal), "credential");
     }
 
     private void addEncrypted() {

@@ -9,7 +9,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
 
 /**
@@ -106,9 +108,11 @@ public final class GuestRights {
 
     /** The same for a guest's slice. The governance log has no topic, so no guest writes there. */
     public boolean mayLog(Slice slice, String member, long height) {
-        return catalog.historyOf(slice.partition())
-                .filter(topic -> allows(member, slice.publisher().app().name(), topic, Right.PUBLISH, height))
-                .isPresent();
+        AppId app = slice.publisher().app();
+        return LevelRule.isKnownAt(catalog.levelAt(height), app)
+                && catalog.historyOf(slice.partition())
+                        .filter(topic -> allows(member, app.name(), topic, Right.PUBLISH, height))
+                        .isPresent();
     }
 
     /** The topics of which {@link #allows} may be true, sorted. */
@@ -135,11 +139,25 @@ public final class GuestRights {
     public Stream<SetGuestRight> grants() {
         return new TreeMap<>(byName)
                 .values().stream()
-                        .flatMap(guest -> guest.grantedAt(Long.MAX_VALUE)
-                                .sorted()
-                                .flatMap(topic -> Stream.of(Right.values())
-                                        .filter(right -> isGranted(guest.member, guest.app, topic, right))
-                                        .map(right -> new SetGuestRight(guest.member, guest.app, topic, right, true))));
+                        .flatMap(guest ->
+                                guest.grantedAt(Long.MAX_VALUE).sorted().flatMap(topic -> grantsIn(topic, guest)));
+    }
+
+    /** The grants that count for nothing, and would count again if the topic were their member's. */
+    List<SetGuestRight> revivedByPassing(String topic, String heir) {
+        return areAllowedIn(topic, Long.MAX_VALUE)
+                ? List.of()
+                : new TreeMap<>(byName)
+                        .values().stream()
+                                .filter(guest -> guest.member.equals(heir))
+                                .flatMap(guest -> grantsIn(topic, guest))
+                                .toList();
+    }
+
+    private Stream<SetGuestRight> grantsIn(String topic, Guest guest) {
+        return Stream.of(Right.values())
+                .filter(right -> isGranted(guest.member, guest.app, topic, right))
+                .map(right -> new SetGuestRight(guest.member, guest.app, topic, right, true));
     }
 
     /** Whether its owner allowed other members' guests there. */

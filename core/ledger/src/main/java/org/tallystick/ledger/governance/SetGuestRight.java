@@ -40,12 +40,26 @@ public record SetGuestRight(String member, String app, String topic, Right right
         if (!isGranted) {
             return wasGranted ? effect : ChangeEffect.impossible("no " + subject() + " is granted");
         }
+        String whyVoid = whyVoidIn(catalog);
+        String objection = whyVoid != null ? whyVoid : guests.objectionToRoomFor(this);
+        return objection == null ? effect : ChangeEffect.impossible(objection);
+    }
+
+    /** Why this grant counts for nothing now, or null if it counts. Room matters only to a grant that is still to be made. */
+    public @Nullable String whyVoidIn(Catalog catalog) {
         return catalog.withMembers(
-                Stream.of(member),
-                () -> catalog.withTopic(topic, found -> {
-                    String objection = objectionIn(found, catalog);
-                    return objection == null ? effect : ChangeEffect.impossible(objection);
-                }));
+                        Stream.of(member),
+                        () -> catalog.withTopic(topic, found -> {
+                            String objection = objectionIn(found, catalog);
+                            return objection == null
+                                    ? ChangeEffect.of(member, List.of(), () -> {})
+                                    : ChangeEffect.impossible(objection);
+                        }))
+                .objection();
+    }
+
+    SetGuestRight takenBack() {
+        return new SetGuestRight(member, app, topic, right, false);
     }
 
     private static String wordFor(boolean isGranted) {
@@ -66,7 +80,7 @@ public record SetGuestRight(String member, String app, String topic, Right right
                     + ", which has not allowed other members' guests there. It can, with `tally topic guests " + topic
                     + " --allow`";
         }
-        return catalog.guests().objectionToRoomFor(this);
+        return null;
     }
 
     static SetGuestRight read(ByteReader in) {

@@ -1,10 +1,12 @@
 package org.tallystick.ledger.governance;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.roster.Names;
 
 /**
@@ -38,11 +40,27 @@ public record SetOwner(String topic, String owner) implements Change {
                         return ChangeEffect.impossible("its owner " + found.owner()
                                 + " is a member, and only a former member's topic can pass to another");
                     }
-                    return ChangeEffect.of(
-                            null,
-                            List.of(new Difference(subject(), found.owner(), owner)),
-                            () -> catalog.change(topic, latest -> latest.passedTo(owner)));
+                    var differences = new ArrayList<>(List.of(new Difference(subject(), found.owner(), owner)));
+                    endedGrants(catalog)
+                            .forEach(ended -> differences.add(new Difference(ended.subject(), "void", "none")));
+                    return ChangeEffect.of(null, differences, () -> {
+                        endedGrants(catalog).forEach(catalog.guests()::set);
+                        catalog.change(topic, latest -> latest.passedTo(owner));
+                    });
                 }));
+    }
+
+    /** A member's guests need no permission in its own topics, so these would count again once it has this one. */
+    public List<SetGuestRight> voidGrantsOfTheHeir(Catalog catalog) {
+        return catalog.guests().revivedByPassing(topic, owner);
+    }
+
+    private List<SetGuestRight> endedGrants(Catalog catalog) {
+        return catalog.has(LevelRule.HEIRS_LOSE_VOID_GRANTS)
+                ? voidGrantsOfTheHeir(catalog).stream()
+                        .map(SetGuestRight::takenBack)
+                        .toList()
+                : List.of();
     }
 
     static SetOwner read(ByteReader in) {

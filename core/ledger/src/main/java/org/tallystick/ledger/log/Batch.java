@@ -68,8 +68,10 @@ public final class Batch implements Encodable, BatchOutline {
         for (int i = 0; i < slices.size(); i++) {
             require(slices.get(i).partition() == header.partition(), "a batch holds another partition's slice");
             require(
-                    !slices.get(i).isOfAGuest() || LevelRule.GUESTS.holdsAt(header.level()),
-                    "a batch's level has no guests");
+                    !slices.get(i).isOfAGuest()
+                            || LevelRule.isKnownAt(
+                                    header.level(), slices.get(i).publisher().app()),
+                    "a batch's level has no guests of that kind");
         }
         require(contents.sizeBytes <= Limits.MAX_BATCH_BYTES - BatchHeader.BYTES, "a batch is too large");
         require(

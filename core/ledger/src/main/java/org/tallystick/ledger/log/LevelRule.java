@@ -1,5 +1,7 @@
 package org.tallystick.ledger.log;
 
+import org.tallystick.ledger.roster.AppId;
+
 /**
  * The rules that hold only from a {@link FormatLevel} on. Old logs are replayed for ever, so code asks for a rule by its name, with the
  * level of the batch that it judges. A command that a level has added states that level itself.
@@ -58,6 +60,12 @@ public enum LevelRule {
     /** A credential can be a guest's, and a member can grant its guests rights. */
     GUESTS(FormatLevel.FOURTH),
 
+    /** A guest's credential can renew an earlier one, and go on with its sequence numbers. */
+    GUESTS_RENEW(FormatLevel.FIFTH),
+
+    /** When a topic passes to a member, the grants that its guests could not use there end. */
+    HEIRS_LOSE_VOID_GRANTS(FormatLevel.FIFTH),
+
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
 
@@ -80,6 +88,11 @@ public enum LevelRule {
 
     LevelRule(int since) {
         this.since = since;
+    }
+
+    /** Whether that level has this kind of app. The nodes of an earlier one would find it malformed. */
+    public static boolean isKnownAt(int level, AppId app) {
+        return !app.isGuest() || (app.isRenewal() ? GUESTS_RENEW : GUESTS).holdsAt(level);
     }
 
     public boolean holdsAt(int level) {

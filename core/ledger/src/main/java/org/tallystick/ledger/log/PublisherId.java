@@ -80,9 +80,14 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
         fingerprint = hash.a();
         signer = RowKey.signerOf(app.keys().signing());
-        boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
-        rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
-        rowKey = isOwnRow ? ownRowKey(hash) : rowOwner.rowKey;
+        if (expiresAtMillis == APP_WIDE && !app.keys().equals(NO_KEYS)) {
+            rowOwner = new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
+        } else if (app.isRenewal()) {
+            rowOwner = new PublisherId(app.first(), instance, expiresAtMillis);
+        } else {
+            rowOwner = this;
+        }
+        rowKey = rowOwner.equals(this) ? ownRowKey(hash) : rowOwner.rowKey;
     }
 
     private RowKey ownRowKey(Digest hash) {
@@ -115,7 +120,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         return expiresAtMillis == APP_WIDE;
     }
 
-    /** Equal for just those IDs that share their sequence numbers. It is the ID itself, or an app-wide one without its keys. */
+    /** Equal for just those IDs that share their sequence numbers. It is the ID itself, an app-wide one without its keys, or that of a renewed guest's first credential. */
     public PublisherId rowOwner() {
         return rowOwner;
     }

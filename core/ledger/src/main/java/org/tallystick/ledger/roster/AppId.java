@@ -16,9 +16,14 @@ import org.tallystick.ledger.crypto.VerifyingKey;
  * <p>A <b>guest</b> is an outsider's app. No list of apps covers it, so it has only what its member has granted it. Its expiry is part of its
  * identity too, so its credential and each of its slices are signed with it, and neither can pass for a full app's.
  *
+ * <p>A guest's <b>renewal</b> has the keys of an earlier credential, and also states the expiry of the first one. Its publishers go on
+ * with that credential's sequence numbers (P4).
+ *
  * @param guestUntilMillis the time at which a guest expires, or {@link #NO_GUEST}
+ * @param firstUntilMillis the same as {@code guestUntilMillis}, unless this is a renewal
  */
-public record AppId(int member, String name, PublicKeys keys, long guestUntilMillis) implements Encodable {
+public record AppId(int member, String name, PublicKeys keys, long guestUntilMillis, long firstUntilMillis)
+        implements Encodable {
     public static final long NO_GUEST = 0;
 
     /** The name of the app that carries its member's votes. */
@@ -27,12 +32,23 @@ public record AppId(int member, String name, PublicKeys keys, long guestUntilMil
     /** Added to the length of a guest's name. Below level 4 no name is that long, so earlier releases cannot even read a guest. */
     private static final int GUEST = 1 << 15;
 
+    /** Added too for a renewal, which no release before level 5 can read. */
+    private static final int RENEWAL = 1 << 14;
+
     public AppId {
         Names.require(name);
         MalformedException.requireU64(guestUntilMillis);
         MalformedException.require(
                 guestUntilMillis == NO_GUEST || !name.equals(COURIER),
                 "the name 'authority' carries its member's votes, and cannot be a guest's");
+        MalformedException.requireU64(firstUntilMillis);
+        MalformedException.require(
+                (guestUntilMillis == NO_GUEST) == (firstUntilMillis == NO_GUEST), "only a guest can renew a guest");
+    }
+
+    /** One that is no renewal. */
+    public AppId(int member, String name, PublicKeys keys, long guestUntilMillis) {
+        this(member, name, keys, guestUntilMillis, guestUntilMillis);
     }
 
     /** One that is no guest. */
@@ -42,6 +58,15 @@ public record AppId(int member, String name, PublicKeys keys, long guestUntilMil
 
     public boolean isGuest() {
         return guestUntilMillis != NO_GUEST;
+    }
+
+    public boolean isRenewal() {
+        return firstUntilMillis != guestUntilMillis;
+    }
+
+    /** The app of the first credential, which is this one unless it is a renewal. */
+    public AppId first() {
+        return isRenewal() ? new AppId(member, name, keys, firstUntilMillis) : this;
     }
 
     /** Only a guest ever has. */
@@ -59,14 +84,12 @@ public record AppId(int member, String name, PublicKeys keys, long guestUntilMil
     }
 
     private static int sizeBytes(int lengthField) {
-        return 3
-                + (lengthField < GUEST ? lengthField : lengthField - GUEST + Long.BYTES)
-                + VerifyingKey.BYTES
-                + AgreementKey.BYTES;
+        int expiries = Integer.bitCount(lengthField & (GUEST | RENEWAL));
+        return 3 + lengthField % RENEWAL + expiries * Long.BYTES + VerifyingKey.BYTES + AgreementKey.BYTES;
     }
 
     private int lengthField() {
-        return isGuest() ? GUEST + name.length() : name.length();
+        return name.length() + (isGuest() ? GUEST : 0) + (isRenewal() ? RENEWAL : 0);
     }
 
     public static AppId read(ByteReader in) {
@@ -74,9 +97,14 @@ public record AppId(int member, String name, PublicKeys keys, long guestUntilMil
         if (in.peekU16(0) < GUEST) {
             return new AppId(member, in.string(Names.MAX_LENGTH), PublicKeys.read(in));
         }
-        var name = new String(in.raw(in.u16() - GUEST), StandardCharsets.US_ASCII);
-        var guest = new AppId(member, name, PublicKeys.read(in), in.u64());
+        int lengthField = in.u16();
+        boolean isRenewal = (lengthField & RENEWAL) != 0;
+        var name = new String(in.raw(lengthField % RENEWAL), StandardCharsets.US_ASCII);
+        PublicKeys keys = PublicKeys.read(in);
+        long untilMillis = in.u64();
+        var guest = new AppId(member, name, keys, untilMillis, isRenewal ? in.u64() : untilMillis);
         MalformedException.require(guest.isGuest(), "a guest must expire");
+        MalformedException.require(guest.isRenewal() == isRenewal, "a renewal must have another expiry");
         return guest;
     }
 
@@ -88,6 +116,9 @@ public record AppId(int member, String name, PublicKeys keys, long guestUntilMil
                 .put(keys);
         if (isGuest()) {
             out.i64(guestUntilMillis);
+        }
+        if (isRenewal()) {
+            out.i64(firstUntilMillis);
         }
     }
 }

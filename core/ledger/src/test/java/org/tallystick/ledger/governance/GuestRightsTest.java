@@ -2,12 +2,17 @@ package org.tallystick.ledger.governance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -21,7 +26,9 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Names;
+import org.tallystick.ledger.roster.SeatChange;
 
 class GuestRightsTest {
     private static final String OWN = "member0.advices";
@@ -32,6 +39,7 @@ class GuestRightsTest {
     private final Catalog catalog = log.catalog;
     private final AppId guest =
             new AppId(0, "forwarder", PrivateKeys.generate(log.random).publicKeys(), 5_000);
+    private final AppId renewal = new AppId(0, guest.name(), guest.keys(), 9_000, guest.guestUntilMillis());
 
     GuestRightsTest() {
         log.log(0, new CreateTopic(OWN, 1).with(Access.OPEN));
@@ -122,15 +130,7 @@ class GuestRightsTest {
         assertThatThrownBy(() -> new ByteReader(bytes, 1, bytes.length - 1).string(Names.MAX_LENGTH))
                 .hasMessageContaining("too long");
 
-        var records = Records.of(List.of(new byte[1]));
-        var header = new SliceHeader(new PublisherId(guest, 0), 1, 1, 0, 1, records.root());
-        SigningKey key = log.authorities.get(0);
-        var slice = new Slice(
-                header,
-                Authorship.sign(log.exchange, Credential.issue(log.exchange, key, guest), key, List.of(header))
-                        .get(0),
-                records);
-        Batch batch = Batch.after(ChainHead.genesis(log.exchange, 1), 0, 0, 0, 0, List.of(slice));
+        Batch batch = Batch.after(ChainHead.genesis(log.exchange, 1), 0, 0, 0, 0, List.of(sliceOf(guest)));
         assertThatThrownBy(() -> batch.atLevel(FormatLevel.THIRD)).hasMessageContaining("no guests");
 
         var old = new ScriptedGovernance();
@@ -141,6 +141,96 @@ class GuestRightsTest {
                 .singleElement()
                 .asString()
                 .contains("level 3");
+    }
+
+    /** GUEST-301. */
+    @ParameterizedTest
+    @ValueSource(longs = {PublisherId.NO_EXPIRY, PublisherId.APP_WIDE, 4_000})
+    void aRenewalGoesOnInTheRowsOfTheFirstCredential(long idExpiry) {
+        var first = new PublisherId(guest, 7, idExpiry);
+        var renewed = ByteReader.decode(new PublisherId(renewal, 7, idExpiry).encode(), PublisherId::read);
+
+        assertThat(renewed.app()).isEqualTo(renewal);
+        assertThat(renewed.rowKey()).isEqualTo(first.rowKey());
+        assertThat(renewed.sharesRowWith(first)).isTrue();
+        assertThat(renewed.sharesRowWith(new PublisherId(guest, 8, idExpiry))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FormatLevel.FOURTH, FormatLevel.FIFTH})
+    void aRenewalsSliceIsLoggedOnlyFromLevelFive(int level) {
+        log.level = level;
+        log.propose(0, grant(OWN, Right.PUBLISH, true));
+        long height = catalog.head().height();
+        boolean isFifth = level == FormatLevel.FIFTH;
+        Batch batch = Batch.after(ChainHead.genesis(log.exchange, 1), 0, 0, 0, 0, List.of(sliceOf(renewal)));
+
+        assertThat(catalog.guests().mayLog(sliceOf(guest), "member0", height)).isTrue();
+        assertThat(catalog.guests().mayLog(sliceOf(renewal), "member0", height)).isEqualTo(isFifth);
+        assertThat(catchThrowable(() -> batch.atLevel(level)) == null).isEqualTo(isFifth);
+    }
+
+    /** REV-313. A log of level 4 is replayed as it was judged. */
+    @ParameterizedTest
+    @CsvSource({"5, true, false", "5, false, true", "4, true, true"})
+    void passingATopicOnRevivesNoForbiddenGuest(int level, boolean isForbidden, boolean readsAfterwards) {
+        log.level = level;
+        log.propose(1, new AllowGuests(OTHERS, true));
+        log.propose(0, grant(OTHERS, Right.READ, true));
+        if (isForbidden) {
+            log.propose(1, new AllowGuests(OTHERS, false));
+        }
+        var key = SigningKey.generate(log.random);
+        var successor = new SeatChange(
+                1,
+                1,
+                new Member("successor", key.verifyingKey()),
+                false,
+                List.of(new SeatChange.Node(0, log.newNode())));
+        assertThat(log.log(0, log.enactmentOf(successor))).isEmpty();
+
+        Motion passing = log.propose(0, new SetOwner(OTHERS, "member0"));
+        log.log(2, log.vote(passing, 2, true));
+        log.log(3, log.vote(passing, 3, true));
+
+        assertThat(catalog.topicTable().named(OTHERS).orElseThrow().latest().owner())
+                .isEqualTo("member0");
+        assertThat(mayRead(OTHERS)).isEqualTo(readsAfterwards);
+    }
+
+    /** REV-310. The grants of one motion are judged apart, so a guest can come to have more than a further grant may add to. */
+    @Test
+    void aGrantThatIsInForceIsNotVoidBecauseTheGuestHasNoRoomForMore() {
+        for (int first = 0; first < 240; first += 30) {
+            List<String> topics = IntStream.range(first, first + 30)
+                    .mapToObj(n -> "member0.t" + n)
+                    .toList();
+            topics.forEach(topic -> assertThat(log.log(0, new CreateTopic(topic, 1).with(Access.OPEN)))
+                    .isEmpty());
+            List<Change> grants = topics.stream()
+                    .<Change>map(topic -> grant(topic, Right.READ, true))
+                    .toList();
+            assertThat(log.log(
+                            0,
+                            OpenMotion.sign(
+                                    log.exchange, log.authorities.get(0), new Motion(0, first, 1000, "", grants))))
+                    .isEmpty();
+        }
+
+        assertThat(objectionTo(grant(OWN, Right.READ, true))).contains("224 topics");
+        assertThat(catalog.guests().grants()).hasSize(240).allMatch(grant -> grant.whyVoidIn(catalog) == null);
+        assertThat(grant(OTHERS, Right.READ, true).whyVoidIn(catalog)).contains("has not allowed");
+    }
+
+    private Slice sliceOf(AppId app) {
+        var records = Records.of(List.of(new byte[1]));
+        var header = new SliceHeader(new PublisherId(app, 0), 1, 1, 0, 1, records.root());
+        SigningKey key = log.authorities.get(0);
+        return new Slice(
+                header,
+                Authorship.sign(log.exchange, Credential.issue(log.exchange, key, app), key, List.of(header))
+                        .get(0),
+                records);
     }
 
     private static SetGuestRight grant(String topic, Right right, boolean isGranted) {

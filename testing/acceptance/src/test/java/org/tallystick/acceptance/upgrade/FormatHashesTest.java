@@ -56,6 +56,8 @@ class FormatHashesTest {
         lines.add(line("Content", new SeededValues(1).of(Content.class).encode(Compression.NONE)));
         lines.add(line(
                 "AppId-of-a-guest", new AppId(1, "guest", new SeededValues(1).of(PublicKeys.class), 2).encode()));
+        lines.add(line(
+                "AppId-of-a-renewal", new AppId(1, "guest", new SeededValues(1).of(PublicKeys.class), 3, 2).encode()));
         lines.addAll(linesOfFiles());
 
         if (System.getProperty("formats.write") != null) {

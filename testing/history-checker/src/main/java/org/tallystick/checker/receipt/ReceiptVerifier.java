@@ -73,13 +73,18 @@ public final class ReceiptVerifier {
 
         int sliceStart = in.position();
         int member = in.u8();
-        int nameLength = in.u16(); // its top bit marks a guest
-        String app = new String(in.raw(nameLength & 0x7fff), StandardCharsets.UTF_8);
+        int nameLength = in.u16(); // its top bit marks a guest, and the next one a renewal
+        String app = new String(in.raw(nameLength < 0x8000 ? nameLength : nameLength & 0x3fff), StandardCharsets.UTF_8);
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
+        long guestUntil = nameLength < 0x8000 ? 0 : in.u64();
         require(
-                nameLength < 0x8000 || (in.u64() > 0 && !app.equals("authority")),
+                nameLength < 0x8000 || (guestUntil > 0 && !app.equals("authority")),
                 "a guest must expire, and cannot carry votes");
+        if (nameLength >= 0xc000) {
+            long firstUntil = in.u64();
+            require(firstUntil > 0 && firstUntil != guestUntil, "a renewal must have another expiry");
+        }
         byte[] appId = in.since(sliceStart);
         boolean isRenewable = in.u63() >>> 62 != 0;
         boolean idExpires = in.u64() > 1;
