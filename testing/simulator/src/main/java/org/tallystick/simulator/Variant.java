@@ -28,7 +28,7 @@ public enum Variant {
 
     /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
     COLD,
-    /** The same, and apps know mirrors of those stores. Any number of the mirrors lie, stall or serve lost branches. */
+    /** The same, and apps know mirrors of those stores and of copies with holes. Any number of the mirrors lie, stall, crawl or serve lost branches. */
     MIRRORS,
 
     /** With {@link RandomRosterChanges}, members join. Liars hide that, and more of them lie once the exchange can bear it. */

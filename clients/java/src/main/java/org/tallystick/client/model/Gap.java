@@ -6,7 +6,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
  * Messages that expired before the subscriber read them. It is proven, and reading goes on after it.
  *
  * @param fromOffset the first offset missed. After a start by time it is only a lower bound
- * @param resumeAt the trim point
+ * @param resumeAt the trim point, or the first batch before it that a mirror holds
  * @param possiblyStale whether the checkpoint has a retired key's signature, and too few members answered to rule out a forgery
  */
 public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof, boolean possiblyStale) {
@@ -22,7 +22,7 @@ public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof,
         return resumeAt.topicPartition();
     }
 
-    /** The first offset that is still kept. */
+    /** The first offset that is still kept, by the members or by a mirror. */
     public long toOffset() {
         return resumeAt.nextOffset();
     }

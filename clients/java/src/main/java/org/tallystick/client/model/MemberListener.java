@@ -25,7 +25,7 @@ public interface MemberListener {
         System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, why);
     }
 
-    /** A mirror has failed, and is left alone for a minute. Its backlog comes from another, or from the members. */
+    /** A mirror has failed, or what it holds of a gap is of no use. The messages come from another, or from the members if they have them. */
     default void onMirrorFailed(String why) {
         System.getLogger(MemberListener.class.getName()).log(System.Logger.Level.WARNING, why);
     }

@@ -4,12 +4,15 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 
 /** Finds the ranges in an export without reading it all. It checks nothing, so whoever gets them must. A damaged file is malformed. */
 public final class ExportParts {
@@ -35,6 +38,18 @@ public final class ExportParts {
                 parts.add(new Part(first.partition(), first.height(), first.height() + batches - 1, position, length));
             }
             return parts;
+        }
+    }
+
+    /** How many exports belong beside this proof of a period. */
+    public static long exportsNamedBy(Path periodProof) throws IOException {
+        try {
+            return PeriodProof.decode(Files.readAllBytes(periodProof)).stretches().stream()
+                    .filter(stretch -> stretch.count() > 0)
+                    .count();
+        } catch (InvalidProofException | RuntimeException damaged) {
+            // Nothing has verified that its fields fit together.
+            throw new MalformedException("it is no whole proof of a period");
         }
     }
 

@@ -89,6 +89,8 @@ public final class CertifiedLog {
 
     /** What the governance log's checkpoints state. */
     public int statedRecovery;
+    /** What the checkpoints of topics state. */
+    public Retention retention = Retention.DEFAULT;
 
     public boolean namesGovernanceHeights;
 
@@ -343,7 +345,7 @@ public final class CertifiedLog {
             int partition, int trimHeight, long timeMillis, long governanceHeight, RowRemoval removal) {
         int height = of(partition).size();
         var checkpoint = new Checkpoint(
-                snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
+                snapshotAt(partition, height), snapshotAt(partition, trimHeight), retention, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, governanceHeight, checkpoint)
                         .atLevel(level),

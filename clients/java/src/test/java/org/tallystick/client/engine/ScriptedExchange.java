@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.client.engine.publish.PublisherEngine;
@@ -95,8 +95,8 @@ public final class ScriptedExchange {
     /** The leader puts these ahead of the next slice, in the same batch. */
     public final List<Slice> cuttingIn = new ArrayList<>();
 
-    /** What a client reaches at the address of any mirror. */
-    public Function<Network.Receiver, Network.Connection> mirror = receiver -> {
+    /** What a client reaches at the address of a mirror, by its port. Those count from 1. */
+    public BiFunction<Integer, Network.Receiver, Network.Connection> mirror = (port, receiver) -> {
         throw new AssertionError("No mirror was named");
     };
 
@@ -144,7 +144,7 @@ public final class ScriptedExchange {
 
                 @Override
                 public Connection connect(MirrorAddress address, Receiver receiver) {
-                    return mirror.apply(receiver);
+                    return mirror.apply(address.address().port(), receiver);
                 }
 
                 @Override
@@ -430,7 +430,7 @@ public final class ScriptedExchange {
         events.add(new Event(nowMicros + HOP_MICROS, eventsMade++, task));
     }
 
-    void after(long millis, Runnable task) {
+    public void after(long millis, Runnable task) {
         if (millis == 0) {
             task.run();
         } else {

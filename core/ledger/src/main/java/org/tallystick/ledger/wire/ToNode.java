@@ -202,7 +202,8 @@ public sealed interface ToNode extends Encodable {
      * Asks for one range, without a subscription or credit. Answered by {@link ToClient.Fetched} or {@link
      * ToClient.Trimmed}. A range ends at a certificate, so it may stop short of either bound, or run past it.
      *
-     * @param untilHeight the range goes no further than the first certificate at or above this
+     * @param untilHeight the range goes no further than the first certificate at or above this. To a mirror, it is the latest height
+     *     at which the answer may begin
      */
     record Fetch(long id, int partition, long afterHeight, long untilHeight, int softLimitBytes) implements ToNode {
         @Override

@@ -142,7 +142,7 @@ class MirrorTest {
                     Files.write(segment, bytes);
                 }
                 assertReadsAll(reader);
-                assertThat(failures).singleElement().asString().contains("damaged, forged or outdated");
+                assertThat(failures).singleElement().asString().contains("damaged or forged");
 
                 tally("credential revoke reader --profile mirror.profile --authority " + files.authorityFile(0))
                         .finish()

@@ -2,7 +2,9 @@ package org.tallystick.simulator.app;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,7 +32,9 @@ import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.machine.LoopTimer;
 import org.tallystick.simulator.machine.SimulatedClock;
 import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.machine.SimulatedCopy;
 import org.tallystick.simulator.machine.SimulatedMirror;
+import org.tallystick.client.model.Gap;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
@@ -46,6 +50,9 @@ public final class AppProcess {
     private final LatestRoster rosters;
     private final ClientEngine engine;
     private final List<SimulatedConnection> connections = new ArrayList<>();
+    /** Those that it knows, and has found nothing wrong with. */
+    private final Set<SimulatedCopy> soundCopies;
+
     private final int generation;
     private final long startedAtMicros;
     private boolean isAlive = true;
@@ -88,6 +95,8 @@ public final class AppProcess {
         clock.setDateError(context.dice().nextLong(-60_000, 60_000));
         loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
         rosters = new LatestRoster(roster);
+        boolean knowsCopies = context.group(0).network().hasMirrors() && context.dice().chance(0.7);
+        soundCopies = knowsCopies ? EnumSet.allOf(SimulatedCopy.class) : EnumSet.noneOf(SimulatedCopy.class);
         engine = new ClientEngine(
                 new Identity(
                         rosters.get(),
@@ -96,7 +105,7 @@ public final class AppProcess {
                         context.checker().apps().secrets().isInUse()
                                 ? context.founders().keyringOf(app)
                                 : TopicKeyring.EMPTY,
-                        context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster) : List.of()),
+                        context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster, knowsCopies) : List.of()),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)
                         .withListener(new MemberListener() {
@@ -107,7 +116,7 @@ public final class AppProcess {
 
                             @Override
                             public void onMirrorFailed(String why) {
-                                context.world().record(Milestone.MIRROR_LEFT, why);
+                                AppProcess.this.onMirrorFailed(why);
                             }
                         }),
                 new Network() {
@@ -193,6 +202,30 @@ public final class AppProcess {
             productCode.run();
         } catch (RuntimeException e) {
             throw new InvariantViolation(Invariant.NO_CRASH, this + " stopped: " + e, e);
+        }
+    }
+
+    private void onMirrorFailed(String why) {
+        context.world().record(Milestone.MIRROR_LEFT, why);
+        for (SimulatedCopy copy : SimulatedCopy.values()) {
+            if (copy.isNamedIn(why)) {
+                soundCopies.remove(copy);
+                context.world()
+                        .after(0, () -> Invariant.MIRRORS_COST_ONLY_TIME.require(!why.contains("it sent"), () -> why));
+            }
+        }
+    }
+
+    /** Only a recovery can make a batch of a sound copy useless in silence. */
+    void auditGap(int partition, Gap gap) {
+        for (SimulatedCopy copy : soundCopies) {
+            Invariant.MIRRORS_COST_ONLY_TIME.require(
+                    !copy.holdsAnyMessage(context.messageRecord(), partition, gap.fromOffset(), gap.toOffset())
+                            || !context.messageRecord().lostBatches(partition).isEmpty(),
+                    () -> "the copy " + copy + " holds some of this: " + gap);
+        }
+        if (gap.toOffset() < gap.proof().checkpoint().start().head().nextOffset()) {
+            context.world().coverage().count(Milestone.GAP_ENDED_IN_A_COPY);
         }
     }
 

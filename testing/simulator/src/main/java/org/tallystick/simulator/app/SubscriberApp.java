@@ -91,7 +91,10 @@ public final class SubscriberApp implements SimulatedApp {
             public void onGap(Gap gap) {
                 int index = gap.topicPartition().partition();
                 long expected = nextOffset(index);
-                context.world().after(0, () -> audit.onGap(topic().partitionId(index), expected, gap));
+                context.world().after(0, () -> {
+                    audit.onGap(topic().partitionId(index), expected, gap);
+                    run.auditGap(topic().partitionId(index), gap);
+                });
                 positions.put(index, gap.resumeAt());
                 pins.remove(index);
             }

@@ -99,6 +99,8 @@ public enum Invariant {
     NO_STORM_OF_ASKS,
     /** Nothing that an honest member or client sends is refused as too large, malformed or false, and no client calls one a liar. */
     HONEST_MEMBERS_ARE_BELIEVED,
+    /** A subscriber is told of no gap that an honest mirror of its own could fill, and never calls that mirror false. */
+    MIRRORS_COST_ONLY_TIME,
     /** No input stops an honest node or client, or makes it spin. */
     NO_CRASH;
 

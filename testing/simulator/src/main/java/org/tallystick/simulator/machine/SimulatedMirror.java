@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.cold.BucketReader;
 import org.tallystick.cold.ColdSettings;
@@ -21,7 +24,10 @@ import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
-/** An app's connection to a mirror of one member's object stores. Nobody vouches for a mirror, so each connection may meet one that misbehaves. */
+/**
+ * An app's connection to a mirror. Those of the {@link SimulatedCopy}s are honest. At a member's, each connection may meet one that
+ * misbehaves, with that member's object stores or with a copy.
+ */
 public final class SimulatedMirror implements Network.Connection {
     private enum Manner {
         HONEST,
@@ -30,6 +36,8 @@ public final class SimulatedMirror implements Network.Connection {
         STALLING,
         /** It gives one range for each request, just in time. */
         TRICKLING,
+        /** It gives all that was asked for, just in time. */
+        SLOW,
         /** It serves all that the stores were given before any recovery. */
         NOSTALGIC,
         /** It alters a bit of some frames. */
@@ -44,6 +52,7 @@ public final class SimulatedMirror implements Network.Connection {
     private final int member;
     private final Network.Receiver receiver;
     private final Manner manner;
+    private final @Nullable SimulatedCopy copy;
     private long downMicros;
     private boolean isClosed;
 
@@ -53,7 +62,9 @@ public final class SimulatedMirror implements Network.Connection {
         world = context.world();
         dice = context.dice();
         member = address.address().port() - 1;
-        manner = dice.nextBoolean() ? Manner.HONEST : dice.oneOf(List.of(Manner.values()));
+        Optional<SimulatedCopy> own = SimulatedCopy.at(address);
+        manner = own.isPresent() || dice.nextBoolean() ? Manner.HONEST : dice.oneOf(List.of(Manner.values()));
+        copy = own.orElse(manner != Manner.HONEST && dice.nextBoolean() ? SimulatedCopy.FIRST_HAND : null);
         world.trace(address, () -> "is " + manner);
         if (manner == Manner.DOWN) {
             down(0, () -> receiver.onRefused("connection refused"));
@@ -62,11 +73,15 @@ public final class SimulatedMirror implements Network.Connection {
         }
     }
 
-    public static List<MirrorAddress> allOf(Roster roster) {
-        return roster.seats()
+    /** One for each member, and perhaps those of the two copies. */
+    public static List<MirrorAddress> allOf(Roster roster, boolean withCopies) {
+        Stream<MirrorAddress> ofCopies = Stream.of(SimulatedCopy.values())
+                .filter(_ -> withCopies)
+                .map(copy -> new MirrorAddress(new Address("mirror", copy.port()), roster.memberName(0), "mirror"));
+        Stream<MirrorAddress> ofMembers = roster.seats()
                 .mapToObj(member ->
-                        new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"))
-                .toList();
+                        new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"));
+        return Stream.concat(ofMembers, ofCopies).toList();
     }
 
     @Override
@@ -85,11 +100,11 @@ public final class SimulatedMirror implements Network.Connection {
             world.coverage().count(manner == Manner.HONEST ? Milestone.MIRROR_SERVED : Milestone.MIRROR_LIED);
             spoil(frames);
         }
-        frames.forEach(frame -> say(frame, 0));
+        frames.forEach(frame -> say(frame, manner == Manner.SLOW ? 9 * World.SECOND : 0));
         if (manner != Manner.STALLING) {
             say(
                     new ToClient.Fetched(fetch.id(), fetch.partition(), null).encode(),
-                    manner == Manner.TRICKLING ? 9 * World.SECOND : 0);
+                    manner == Manner.TRICKLING || manner == Manner.SLOW ? 9 * World.SECOND : 0);
         }
     }
 
@@ -106,12 +121,16 @@ public final class SimulatedMirror implements Network.Connection {
                     frames.add(moved);
                 }
             }
-            case HONEST, DOWN, NOSTALGIC -> {}
+            case HONEST, DOWN, SLOW, NOSTALGIC -> {}
         }
     }
 
-    /** By the very code that ships. Its caches are empty each time, since what they evict does not follow from the seed. */
     private List<byte[]> answer(ToNode.Fetch fetch) {
+        return copy != null ? copy.answer(context.messageRecord(), fetch) : answerFromTheStores(fetch);
+    }
+
+    /** By the very code that ships. Its caches are empty each time, since what they evict does not follow from the seed. */
+    private List<byte[]> answerFromTheStores(ToNode.Fetch fetch) {
         for (int group = 0; group < context.founders().roster().groups().size(); group++) {
             var store = new SimulatedBucket(world, ColdSettings.DEFAULT);
             for (SimulatedMachine machine : context.group(group).network().machines()) {

@@ -205,6 +205,11 @@ public final class MessageRecord {
         return Collections.unmodifiableList(certified.getOrDefault(partition, List.of()));
     }
 
+    /** In the order in which they were certified. */
+    public Stream<CertifiedRange> rangesOfEveryBranch(int partition) {
+        return everCertified.stream().filter(range -> range.partition() == partition);
+    }
+
     /** The pieces, of any branch, in which this batch of the partition's log was certified. */
     public Stream<CertifiedRange> rangesWith(int partition, long height) {
         return everCertified.stream()

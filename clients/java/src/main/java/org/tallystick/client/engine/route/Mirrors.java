@@ -2,6 +2,9 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +30,13 @@ public final class Mirrors {
         this.all = all;
     }
 
+    public boolean areNone() {
+        return all.isEmpty();
+    }
+
+    /** For a backlog that the members have too. */
     public boolean areAvailable() {
-        if (all.isEmpty()) {
+        if (areNone()) {
             return false;
         }
         failedAtMicros.values().removeIf(micros -> scheduler.now() - micros >= MEMORY_MICROS);
@@ -36,19 +44,33 @@ public final class Mirrors {
                 && !failedAtMicros.keySet().containsAll(all);
     }
 
-    /** At random, which spreads a crowd over them. Call it only if some {@link #areAvailable}. */
-    public MirrorAddress choose() {
-        List<MirrorAddress> well =
-                all.stream().filter(one -> !failedAtMicros.containsKey(one)).toList();
-        return well.get(scheduler.random().nextInt(well.size()));
+    public boolean isWell(MirrorAddress mirror) {
+        Long failedAt = failedAtMicros.get(mirror);
+        return failedAt == null || scheduler.now() - failedAt >= MEMORY_MICROS;
+    }
+
+    /** Otherwise at random, which spreads a crowd over them. */
+    public List<MirrorAddress> allWellOnesFirst() {
+        var order = new ArrayList<>(all.stream().distinct().toList());
+        Collections.rotate(order, scheduler.random().nextInt(order.size()));
+        order.sort(Comparator.comparing(mirror -> !isWell(mirror)));
+        return order;
     }
 
     public Network.Connection connect(MirrorAddress mirror, Network.Receiver receiver) {
         return network.connect(mirror, receiver);
     }
 
-    public void onFailed(MirrorAddress mirror, String why) {
+    /** Returns whether it was well until now. */
+    public boolean onFailed(MirrorAddress mirror, String why) {
+        boolean wasWell = isWell(mirror);
         failedAtMicros.put(mirror, scheduler.now());
+        tell(mirror, why);
+        return wasWell;
+    }
+
+    /** Without holding it against the mirror. */
+    public void tell(MirrorAddress mirror, String why) {
         scheduler.later(() -> listener.onMirrorFailed("Leaving the mirror " + mirror + ": " + why));
     }
 }

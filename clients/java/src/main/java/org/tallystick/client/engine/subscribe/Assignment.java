@@ -72,6 +72,11 @@ final class Assignment {
     long receivedBytes;
     /** Until then it stays with the members, because the mirrors had no more of it. */
     long mirrorAgainAtMicros = Long.MIN_VALUE;
+    /** It also stays with them until its place is this late, because they may soon drop what lies before. */
+    long mirrorFromMillis;
+    /** What the mirrors have of the gap that it stands at. Null once a member has delivered again. */
+    @Nullable
+    GapSources gapSources;
     /** The oldest proven batch that the member in use has yet to deliver, if a standby has proved one. */
     Fetcher.@Nullable Debt debt;
 

@@ -127,6 +127,7 @@ final class Fetcher implements RouteUser {
                 && !route.isSilent()
                 && (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height)
                 && (assignment.isSubscribed || readsElsewhere(assignment))
+                && (assignment.gapSources == null || !assignment.gapSources.awaitsQuorum)
                 && scheduler.now() - assignment.refusedAtMicros > SLOW_RETRY_MICROS;
     }
 
@@ -430,8 +431,9 @@ final class Fetcher implements RouteUser {
                     && assignment.subscriptionId == trimmed.id()
                     && !judgeUnconfirmed(assignment)) {
                 forgetSubscription(assignment);
-                skip(assignment, trimmed.proof(), assignment.cursor.height(), from.isUnconfirmed());
-                if (holds(assignment)) {
+                if (!skip(assignment, trimmed.proof(), assignment.cursor.height(), from.isUnconfirmed())) {
+                    mirrorReader.fillGap(assignment, trimmed.proof(), from.isUnconfirmed());
+                } else if (holds(assignment)) {
                     add(assignment);
                 }
             }
@@ -510,7 +512,8 @@ final class Fetcher implements RouteUser {
     void takeMirrored(Assignment assignment, CertifiedRange range, int mirrorsMember) throws InvalidProofException {
         var source =
                 new Message.Source(mirrorsMember, link == null || link.source().possiblyStale());
-        MessageIterator wanted = assignment.cursor.onMirrored(range, source);
+        MessageIterator wanted =
+                assignment.cursor.onMirrored(range, source, gap -> subscriber.enqueue(assignment, gap));
         if (wanted != null) {
             subscriber.enqueue(assignment, wanted);
         }
@@ -518,6 +521,7 @@ final class Fetcher implements RouteUser {
 
     private void enqueue(Assignment assignment, @Nullable MessageIterator wanted, int bytes) {
         assignment.refusals = 0;
+        assignment.gapSources = null;
         receivedBytes += bytes;
         assignment.receivedBytes += bytes;
         hedge.onDelivery();
@@ -526,8 +530,12 @@ final class Fetcher implements RouteUser {
         }
     }
 
-    void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter, boolean isUnconfirmed)
+    /** Jumps to a trim point, unless a mirror may have what the application would miss. Then it returns false. */
+    boolean skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter, boolean isUnconfirmed)
             throws InvalidProofException {
+        if (mirrorReader.mayFillGap(assignment, proof, askedAfter)) {
+            return false;
+        }
         long before = assignment.cursor.height();
         try {
             assignment
@@ -548,6 +556,7 @@ final class Fetcher implements RouteUser {
         } catch (ClientException diverged) {
             recoveryCheck.confirm(assignment, diverged);
         }
+        return true;
     }
 
     @Override

@@ -29,12 +29,11 @@ final class MirrorLink implements Network.Receiver {
 
     /** A {@link ToNode.Fetch}, which a mirror answers with any number of ranges, and then with none. */
     final class Request {
-        final Assignment assignment;
-        /** What still comes for it is dropped. */
-        boolean isWithdrawn;
+        final MirrorErrand errand;
 
         private final int askedBytes;
-        private final long dueMicros = scheduler.now() + TIMEOUT_MICROS;
+        private final long latestStartHeight;
+        private final long askedAtMicros = scheduler.now();
         private final Deque<CertifiedRange> ranges = new ArrayDeque<>();
         private long reachedHeight;
         /** Of the batches that it had not had. */
@@ -52,16 +51,29 @@ final class MirrorLink implements Network.Receiver {
 
         private boolean awaitsQuorum;
 
-        private Request(Assignment assignment, int askedBytes) {
-            this.assignment = assignment;
-            this.askedBytes = askedBytes;
-            reachedHeight = assignment.cursor.height();
+        private boolean isUnconfirmed;
+        private boolean dropsTheRest;
+        private long tookMicros;
+
+        private Request(MirrorErrand errand, ToNode.Fetch fetch) {
+            this.errand = errand;
+            askedBytes = fetch.softLimitBytes();
+            reachedHeight = fetch.afterHeight();
+            latestStartHeight = Math.max(fetch.afterHeight() + 1, fetch.untilHeight());
+        }
+
+        void dropTheRest() {
+            dropsTheRest = true;
         }
 
         /** P2: as at the gate of a member's link, a proof that rests on a retired key waits until a quorum has answered after it came. */
         @Nullable
         CertifiedRange nextRange() {
-            if (confirmed == 0 && !isWithdrawn && trusted.retiredKeys.vouchFor(ranges.peek())) {
+            if (dropsTheRest || errand.isEnded()) {
+                ranges.clear();
+                return null;
+            }
+            if (confirmed == 0 && trusted.retiredKeys.vouchFor(ranges.peek())) {
                 confirmRoster();
                 return null;
             }
@@ -76,9 +88,8 @@ final class MirrorLink implements Network.Receiver {
                 route.rosterCheck.run(isCurrent -> {
                     awaitsQuorum = false;
                     confirmed = isCurrent ? covered : 0;
-                    if (!isCurrent) {
-                        fail("its proofs rest on a retired key, and no quorum has confirmed the roster");
-                    }
+                    isUnconfirmed |= !isCurrent;
+                    dropsTheRest |= !isCurrent;
                     onNews.run();
                 });
             }
@@ -88,32 +99,45 @@ final class MirrorLink implements Network.Receiver {
             return hasEnded && ranges.isEmpty();
         }
 
-        boolean isFull() {
-            return newBytes >= askedBytes / 2;
+        /** Call it once it is over. */
+        void report() {
+            if (errand.isEnded()) {
+                return;
+            }
+            if (isUnconfirmed) {
+                errand.onUnconfirmed();
+            } else {
+                errand.onAnswered(!dropsTheRest && isFull(), tookMicros);
+            }
         }
 
-        /** Only the first range may begin below the batch that comes next, so a mirror cannot send the same again and again. */
+        /** One range is no full answer, even if no more was asked for. */
+        private boolean isFull() {
+            return askedBytes >= LEAST_BYTES && newBytes >= askedBytes / 2;
+        }
+
+        /** Only the first range may begin elsewhere than at the batch that comes next, so a mirror cannot send the same again and again. */
         private boolean add(CertifiedRange range) {
             long next = reachedHeight + 1;
             if (hasEnded
                     || chargedBytes >= askedBytes
                     || range.last().height() < next
                     || (newBytes == 0
-                            ? range.first().height() > next
+                            ? range.first().height() > latestStartHeight
                             : range.first().height() != next)) {
                 return false;
             }
             for (Batch batch : range.batches()) {
                 newBytes += batch.height() >= next ? batch.sizeBytes() : 0;
             }
-            chargedBytes += range.first().height() == next ? range.sizeBytes() : 0;
+            chargedBytes += range.first().height() >= next ? range.sizeBytes() : 0;
             heldBytes += range.sizeBytes() + range.certificate().sizeBytes();
             reachedHeight = range.last().height();
             return ranges.add(range);
         }
     }
 
-    final MirrorAddress mirror;
+    private final MirrorAddress mirror;
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Route route;
@@ -122,15 +146,17 @@ final class MirrorLink implements Network.Receiver {
     private final Scheduler.Alarm deadline;
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private @Nullable String failure;
+    private @Nullable Request failedOver;
     private boolean isReady;
+    private boolean hasSentARange;
 
     /** @param onNews is called when there may be something to take, or the link has failed */
-    MirrorLink(Scheduler scheduler, TrustedRoster trusted, Route route, Runnable onNews) {
+    MirrorLink(Scheduler scheduler, TrustedRoster trusted, Route route, MirrorAddress mirror, Runnable onNews) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;
         this.onNews = onNews;
-        mirror = route.mirrors().choose();
+        this.mirror = mirror;
         deadline = scheduler.alarm(this::checkTime);
         deadline.setIn(CONFIRMATION_MICROS);
         connection = route.mirrors().connect(mirror, this);
@@ -142,7 +168,7 @@ final class MirrorLink implements Network.Receiver {
     }
 
     boolean isReady() {
-        return isReady && requests.size() < ToNode.MAX_MIRROR_REQUESTS;
+        return isReady && failure == null && requests.size() < ToNode.MAX_MIRROR_REQUESTS;
     }
 
     /** Null while it is of use. */
@@ -165,12 +191,10 @@ final class MirrorLink implements Network.Receiver {
         return requests.values().stream().mapToInt(request -> request.heldBytes).sum();
     }
 
-    void ask(Assignment assignment, int bytes) {
-        long id = route.nextId();
-        var request = new Request(assignment, bytes);
-        requests.put(id, request);
-        connection.send(
-                new ToNode.Fetch(id, assignment.cursor.partition, request.reachedHeight, request.reachedHeight, bytes));
+    void ask(MirrorErrand errand, int bytes) {
+        ToNode.Fetch fetch = errand.question(route.nextId(), bytes);
+        requests.put(fetch.id(), new Request(errand, fetch));
+        connection.send(fetch);
         deadline.setIn(TIMEOUT_MICROS);
     }
 
@@ -178,14 +202,15 @@ final class MirrorLink implements Network.Receiver {
         requests.values().remove(request);
     }
 
-    void withdraw(Assignment assignment) {
-        requests.values().forEach(request -> request.isWithdrawn |= request.assignment.equals(assignment));
+    /** Once it has failed: true if that was over another errand's request, or in the midst of its service. */
+    boolean mightHaveServed(MirrorErrand errand) {
+        return failedOver == null ? hasSentARange : !failedOver.errand.equals(errand);
     }
 
     private void checkTime() {
         long dueMicros = requests.values().stream()
                 .filter(request -> !request.hasEnded)
-                .mapToLong(request -> request.dueMicros)
+                .mapToLong(request -> request.askedAtMicros + TIMEOUT_MICROS)
                 .min()
                 .orElse(Scheduler.NEVER);
         if (!isReady || dueMicros <= scheduler.now()) {
@@ -206,15 +231,17 @@ final class MirrorLink implements Network.Receiver {
             isReady = true;
         } else if (request != null && message instanceof ToClient.Fetched fetched) {
             CertifiedRange range = fetched.range();
+            hasSentARange |= range != null;
             if (range == null) {
                 request.hasEnded = true;
+                request.tookMicros = scheduler.now() - request.askedAtMicros;
             } else if (!request.add(range)) {
-                fail("it sent other batches than were asked for");
+                fail(request, "it sent other batches than were asked for");
             } else if (heldBytes() > MOST_HELD_BYTES) {
                 fail("it sent far more than was asked for");
             }
         } else if (request != null && message instanceof ToClient.Failed failed) {
-            fail("it cannot serve " + request.assignment.cursor.name + ": " + failed.problem());
+            fail(request, "it cannot serve " + request.errand.assignment.cursor.name + ": " + failed.problem());
         } else {
             fail("it sent what was not asked for");
         }
@@ -223,7 +250,7 @@ final class MirrorLink implements Network.Receiver {
 
     @Override
     public void onMalformed(String problem) {
-        fail("it sent damaged, forged or outdated data: " + problem);
+        fail("it sent damaged or forged data: " + problem);
     }
 
     @Override
@@ -232,8 +259,14 @@ final class MirrorLink implements Network.Receiver {
     }
 
     private void fail(String why) {
+        fail(null, why);
+    }
+
+    /** @param request the one at fault, if it is one */
+    void fail(@Nullable Request request, String why) {
         if (failure == null) {
             close();
+            failedOver = request;
             failure = why;
             onNews.run();
         }

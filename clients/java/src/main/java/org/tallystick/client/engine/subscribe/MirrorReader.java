@@ -1,216 +1,189 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Mirrors;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.engine.verify.TrustedRoster;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /**
- * Takes the backlog of all of a fetcher's partitions that are far behind from one mirror, by turns. None of them is subscribed to
- * meanwhile. A mirror's word never counts: whatever goes wrong, a partition goes back to its subscription as far as it has been verified.
+ * The one way from a fetcher's subscriptions to the mirrors. A mirror's word never counts: whatever goes wrong, a partition goes back to
+ * its subscription as far as it has been verified. These are the rules:
+ *
+ * <ul>
+ *   <li>A reader passes a gap only when no source has the messages ({@link GapSearch}).
+ *   <li>It takes what the members have too only from a place that it has pinned or saved, and while that is quick and safe from the
+ *       retention ({@link MirroredBacklog}).
+ *   <li>It takes nothing until a quorum has named the last recovery, in answer to a question that was put after the partition left its
+ *       subscription. A mirror knows of no recovery, and a lost batch keeps its certificate.
+ *   <li>A mirror is called false only for what is false. A genuine range that is of no use is {@linkplain
+ *       InvalidProofException#isOutdated outdated}, and concerns only its partition.
+ * </ul>
  */
 final class MirrorReader {
-    /** Fewer batches are not worth a mirror's round trips. */
-    private static final int LEAST_BATCHES = 4;
-    /** What all open requests may bring together, beside the last range of each. */
-    private static final int WINDOW_BYTES = 8 * Limits.MIB;
-
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Fetcher fetcher;
     private final Mirrors mirrors;
-    private final Scheduler.DeferredTask step;
-    /** Those that it reads, each with the height that the member in use has claimed, or null until that has answered. */
-    private final Map<Assignment, @Nullable Long> ends = new LinkedHashMap<>(0);
-    /** Those among them that wait for their turn. */
-    private final Set<Assignment> waiting = new LinkedHashSet<>(0);
-
-    private @Nullable MirrorLink link;
+    private final Scheduler.Alarm tick;
+    private final Map<Assignment, MirrorErrand> errands = new LinkedHashMap<>(0);
+    private final Map<MirrorAddress, MirrorTurns> turns = new LinkedHashMap<>(0);
+    private @Nullable MirrorAddress forBacklogs;
 
     MirrorReader(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.fetcher = fetcher;
         this.mirrors = fetcher.route.mirrors();
-        this.step = scheduler.deferred(this::step);
+        this.tick = scheduler.alarm(this::tick);
     }
 
     /** The clock only says whether to ask how far behind it is. Whatever is in doubt is left to the members. */
     boolean mayHelp(Assignment assignment) {
+        Cursor cursor = assignment.cursor;
         return mirrors.areAvailable()
                 && scheduler.now() >= assignment.mirrorAgainAtMicros
-                && (scheduler.wallMillis() - assignment.cursor.placeMillis()) > TIMEOUT_MICROS / Scheduler.MILLIS
+                && cursor.knowsItsPlace()
+                && cursor.placeMillis() >= assignment.mirrorFromMillis
+                && (scheduler.wallMillis() - cursor.placeMillis()) > TIMEOUT_MICROS / Scheduler.MILLIS
                 && isBeyondDoubt(assignment);
     }
 
-    private boolean isBeyondDoubt(Assignment assignment) {
+    /** Takes over these, which are not subscribed to, and gives back at once those that are not far behind. */
+    void consider(Link member, List<Assignment> some) {
+        var backlogs = new ArrayList<MirroredBacklog>();
+        some.forEach(assignment -> backlogs.add(new MirroredBacklog(this, scheduler, assignment)));
+        backlogs.forEach(backlog -> errands.put(backlog.assignment, backlog));
+        tick.setIn(RETRY_MICROS);
+        List<Integer> partitions =
+                some.stream().map(one -> one.cursor.partition).toList();
+        member.ask(id -> new ToNode.HeadQuery(id, partitions), answer -> {
+            List<PartitionHeight> heads = answer instanceof ToClient.Heads all ? all.heights() : List.of();
+            for (int i = 0; i < backlogs.size(); i++) {
+                backlogs.get(i).onHead(member, i < heads.size() ? heads.get(i).height() : 0);
+            }
+        });
+    }
+
+    /** A paused application would be no further on with the members. */
+    private void tick() {
+        for (MirrorErrand errand : List.copyOf(errands.values())) {
+            if (errand instanceof MirroredBacklog backlog) {
+                backlog.onWaited(fetcher.isPaused() ? 0 : RETRY_MICROS);
+                tick.setIn(RETRY_MICROS);
+            }
+        }
+    }
+
+    /**
+     * Whether a mirror may have messages that the reader would miss by a jump to this trim point.
+     *
+     * @throws InvalidProofException if the member's proof is false
+     */
+    boolean mayFillGap(Assignment assignment, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        if (mirrors.areNone() || !assignment.cursor.missesSomeBefore(proof)) {
+            return false;
+        }
+        assignment.cursor.verifyTrimPoint(proof, askedAfter);
+        return sourcesOf(assignment)
+                        .earliest(
+                                assignment.cursor.height(),
+                                proof.checkpoint().start().height())
+                != null;
+    }
+
+    private GapSources sourcesOf(Assignment assignment) {
+        GapSources sources = assignment.gapSources;
+        if (sources == null || scheduler.now() - sources.searchedAtMicros > MEMORY_MICROS) {
+            sources = new GapSources(mirrors.allWellOnesFirst());
+            sources.searchedAtMicros = scheduler.now();
+            assignment.gapSources = sources;
+        }
+        return sources;
+    }
+
+    /** Takes over one that is not subscribed to, and for which {@link #mayFillGap} holds. */
+    void fillGap(Assignment assignment, CertifiedCheckpoint proof, boolean isUnconfirmed) {
+        assignment.cursor.startAtGenesisUnlessItKnowsItsPlace();
+        var search = new GapSearch(this, scheduler, assignment, sourcesOf(assignment), proof, isUnconfirmed);
+        errands.put(assignment, search);
+        afterAQuorum(search, search::proceed);
+    }
+
+    /** Every errand begins so. The members may also have failed to answer, which {@link #isBeyondDoubt} then shows. */
+    void afterAQuorum(MirrorErrand errand, Runnable then) {
+        fetcher.recoveryCheck.askAnew(() -> {
+            if (runs(errand)) {
+                then.run();
+            }
+        });
+    }
+
+    boolean isBeyondDoubt(Assignment assignment) {
         return fetcher.recoveryCheck.known.isSure()
                 && !assignment.isTopicUnconfirmed
                 && !assignment.unconfirmed.exist();
     }
 
-    boolean reads(Assignment assignment) {
-        return !ends.isEmpty() && ends.containsKey(assignment);
-    }
-
-    /** Takes over these, which are located and not subscribed to, and gives back at once those that are not far behind. */
-    void consider(Link member, List<Assignment> some) {
-        some.forEach(assignment -> ends.put(assignment, null));
-        // A member that does not answer must not keep the standbys from judging it.
-        scheduler.alarm(() -> onHeads(some, List.of())).setIn(SLOW_RETRY_MICROS);
-        List<Integer> partitions =
-                some.stream().map(one -> one.cursor.partition).toList();
-        member.ask(
-                id -> new ToNode.HeadQuery(id, partitions),
-                answer -> onHeads(some, answer instanceof ToClient.Heads heads ? heads.heights() : List.of()));
-    }
-
-    private void onHeads(List<Assignment> asked, List<PartitionHeight> heads) {
-        for (int i = 0; i < asked.size(); i++) {
-            Assignment assignment = asked.get(i);
-            if (!ends.containsKey(assignment) || ends.get(assignment) != null) {
-                continue;
-            }
-            if (i < heads.size() && heads.get(i).height() - assignment.cursor.height() > LEAST_BATCHES) {
-                ends.put(assignment, heads.get(i).height());
-                waiting.add(assignment);
-            } else {
-                giveBack(assignment);
-            }
+    /** All backlogs share one connection. Null while the mirrors are left alone. */
+    @Nullable
+    MirrorAddress mirrorForBacklogs() {
+        if (!mirrors.areAvailable()) {
+            return null;
         }
-        proceed();
+        if (forBacklogs == null || !mirrors.isWell(forBacklogs)) {
+            forBacklogs = mirrors.allWellOnesFirst().get(0);
+        }
+        return forBacklogs;
+    }
+
+    void ask(MirrorAddress mirror, MirrorErrand errand) {
+        turns.computeIfAbsent(mirror, one -> new MirrorTurns(scheduler, trusted, fetcher, one))
+                .add(errand);
+    }
+
+    boolean reads(Assignment assignment) {
+        return !errands.isEmpty() && errands.containsKey(assignment);
+    }
+
+    boolean runs(MirrorErrand errand) {
+        return errand.equals(errands.get(errand.assignment));
     }
 
     void proceed() {
-        if (link != null || !waiting.isEmpty()) {
-            step.request();
-        }
+        turns.values().forEach(MirrorTurns::proceed);
     }
 
-    /** Hands over one range at a time, so that the application can pause between them. */
-    private void step() {
-        MirrorLink open = link;
-        if (open != null && open.failure() != null) {
-            fail(open, Objects.requireNonNull(open.failure()));
-        } else if (fetcher.isPaused()) {
-            return;
-        } else if (open == null && !mirrors.areAvailable()) {
-            List.copyOf(waiting).forEach(this::giveBack);
-        } else if (open == null && !waiting.isEmpty()) {
-            link = new MirrorLink(scheduler, trusted, fetcher.route, step::request);
-        } else if (open != null) {
-            try {
-                takeNext(open);
-                askForMore(open);
-            } catch (InvalidProofException e) {
-                fail(open, "it sent damaged, forged or outdated data: " + e.getMessage());
-            }
-        }
-    }
-
-    private void takeNext(MirrorLink open) throws InvalidProofException {
-        for (MirrorLink.Request request : open.requests()) {
-            Assignment assignment = request.assignment;
-            if (reads(assignment) && !isBeyondDoubt(assignment)) {
-                giveBack(assignment);
-            }
-            CertifiedRange range = request.nextRange();
-            if (range != null && !request.isWithdrawn) {
-                fetcher.takeMirrored(assignment, range, open.member());
-            }
-            if (range != null) {
-                step.request();
-                return;
-            }
-            if (request.isOver()) {
-                open.remove(request);
-                onAnswered(request);
-            }
-        }
-    }
-
-    /** A short answer means that the mirror has no more. So a mirror that trickles keeps no partition. */
-    private void onAnswered(MirrorLink.Request request) {
-        Assignment assignment = request.assignment;
-        if (request.isWithdrawn) {
-            return;
-        }
-        if (request.isFull() && assignment.cursor.height() < Objects.requireNonNull(ends.get(assignment))) {
-            waiting.add(assignment);
-        } else {
-            giveBack(assignment);
-        }
-    }
-
-    private void askForMore(MirrorLink open) {
-        if (waiting.isEmpty() && open.requests().isEmpty()) {
-            close();
-            return;
-        }
-        int bytes = Math.max(
-                MirrorLink.LEAST_BYTES, Math.min(MirrorLink.MOST_BYTES, WINDOW_BYTES / Math.max(1, ends.size())));
-        for (Iterator<Assignment> next = waiting.iterator();
-                next.hasNext() && open.isReady() && open.askedBytes() + bytes <= WINDOW_BYTES; ) {
-            open.ask(next.next(), bytes);
-            next.remove();
-        }
-    }
-
-    private void fail(MirrorLink open, String why) {
-        mirrors.onFailed(open.mirror, why);
-        open.requests().stream()
-                .filter(request -> !request.isWithdrawn)
-                .forEach(request -> waiting.add(request.assignment));
-        close();
-        proceed();
-    }
-
-    private void close() {
-        if (link != null) {
-            link.close();
-            link = null;
-        }
-    }
-
-    private void giveBack(Assignment assignment) {
-        forget(assignment);
-        assignment.mirrorAgainAtMicros = scheduler.now() + MEMORY_MICROS;
-        fetcher.add(assignment);
+    void giveBack(MirrorErrand errand) {
+        forget(errand.assignment);
+        fetcher.add(errand.assignment);
     }
 
     void forget(Assignment assignment) {
-        if (reads(assignment)) {
-            ends.remove(assignment);
-            waiting.remove(assignment);
-            if (link != null) {
-                link.withdraw(assignment);
-            }
-            proceed();
+        MirrorErrand errand = errands.isEmpty() ? null : errands.remove(assignment);
+        if (errand != null) {
+            turns.values().forEach(one -> one.forget(errand));
         }
     }
 
     /** For when the fetcher subscribes to all anew, or to none. */
     void forgetAll() {
-        ends.clear();
-        waiting.clear();
-        close();
+        errands.clear();
+        turns.values().forEach(MirrorTurns::close);
     }
 }

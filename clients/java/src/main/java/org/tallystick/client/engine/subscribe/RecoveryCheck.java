@@ -66,6 +66,8 @@ final class RecoveryCheck {
     private final Scheduler.Alarm look;
     private final List<Assignment> waiting = new ArrayList<>();
 
+    private final List<Runnable> awaitingAnswers = new ArrayList<>(0);
+
     /** By partition, the last recovery after which it has looked whether the topic is still there. */
     private final Map<Integer, Integer> topicCheckedAfter = new HashMap<>(0);
 
@@ -91,7 +93,13 @@ final class RecoveryCheck {
         ask.request();
     }
 
-    /** Applications pause and resume all the time, so the answers from the start will do. */
+    /** Calls back once the members have answered a question that was put after this call, or have failed to. */
+    void askAnew(Runnable then) {
+        awaitingAnswers.add(then);
+        ask.request();
+    }
+
+    /** Applications pause and resume all the time, so the answers from the start will do for reading from a member. */
     void resume(Assignment assignment) {
         if (isAsking || !waiting.isEmpty()) {
             start(assignment);
@@ -137,18 +145,21 @@ final class RecoveryCheck {
 
     private void ask() {
         waiting.removeIf(assignment -> assignment.isRetired);
-        if (isAsking || (waiting.isEmpty() && fetcher.assignments().isEmpty())) {
+        if (isAsking || (waiting.isEmpty() && awaitingAnswers.isEmpty() && fetcher.assignments().isEmpty())) {
             return;
         }
         isAsking = true;
         List<Assignment> starting = List.copyOf(waiting);
         waiting.clear();
+        List<Runnable> callers = List.copyOf(awaitingAnswers);
+        awaitingAnswers.clear();
         QuorumQuery.askForLastRecovery(route, known, stated -> {
             isAsking = false;
             known.conclude(stated);
             List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
             starting.forEach(this::proceed);
-            if (!waiting.isEmpty()) {
+            callers.forEach(Runnable::run);
+            if (!waiting.isEmpty() || !awaitingAnswers.isEmpty()) {
                 ask.request();
             }
         });

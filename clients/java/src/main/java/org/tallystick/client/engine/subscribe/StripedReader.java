@@ -235,6 +235,7 @@ final class StripedReader {
                     1 + (3 * answerMicros[link.member] + times * (scheduler.now() - request.atMicros)) / 4;
         } else if (answer instanceof ToClient.Trimmed trimmed) {
             // What is held lies before the trim point, and is dropped with the rest: the gap begins at the assignment.
+            // If a mirror may have some of it, the subscription hears of it again.
             fetcher.skip(reading, trimmed.proof(), request.afterHeight, false);
             end(0);
         } else {

@@ -3,6 +3,7 @@ package org.tallystick.client.engine.verify;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -32,8 +33,9 @@ import org.tallystick.ledger.wire.ToNode;
  * startAtLandmark, waitAt  unlocated -> pinned, at a proven head
  * startAtClaimed           unlocated -> located, on one member's word
  * forgetClaim              located -> unlocated
+ * startAtGenesisUnless...  located on one member's word -> pinned at genesis
  * onDelivered, onTrimmed   located or pinned -> pinned further on
- * onMirrored               the same
+ * onMirrored               pinned, or located at a position -> pinned further on
  * onFetched                pinned -> pinned further on
  * dropLostCheckpoints,     pinned, or located at a position -> the same further back, or located, at the same offset
  *   goBackTo
@@ -91,6 +93,9 @@ public final class Cursor {
     private long divergedInRecovery;
 
     private boolean mayStartFromAForgery;
+
+    /** The last checkpoint that has shown the members to have dropped what comes next. */
+    private @Nullable CertifiedCheckpoint provenTrim;
 
     /** @throws ClientException if the start is a position that cannot be in this partition */
     public Cursor(TrustedRoster trusted, TopicPartition name, int partition, Start start, KnownRecovery known) {
@@ -277,17 +282,22 @@ public final class Cursor {
     }
 
     /**
-     * As {@link #onDelivered}, for a range from a mirror, which may begin earlier. A mirror may hold a branch that a recovery has given
-     * up, so nothing that it sends shows that the reader has diverged. What is refused leaves the cursor as it was.
+     * As {@link #onDelivered}, for a range from a mirror, which may begin earlier, or beyond a hole. A mirror may hold a branch that a
+     * recovery has given up, so nothing that it sends shows that the reader has diverged, and a genuine range that does not fit is only
+     * outdated. What is refused leaves the cursor as it was.
+     *
+     * @param onGap gets what the application misses in a hole, if anything
      */
-    public @Nullable MessageIterator onMirrored(CertifiedRange range, Message.Source source)
+    public @Nullable MessageIterator onMirrored(CertifiedRange range, Message.Source source, Consumer<Gap> onGap)
             throws InvalidProofException {
+        require(known.isSure() && knowsItsPlace());
         long behind = height + 1 - range.first().height();
         InvalidProofException.check(
-                range.partition() == partition
-                        && behind >= 0
-                        && behind < range.batches().size(),
+                range.partition() == partition && behind < range.batches().size(),
                 "the batches do not hold the one that was asked for");
+        if (behind < 0) {
+            return jumpTo(range, source, onGap);
+        }
         var rest = new CertifiedRange(
                 range.batches().subList((int) behind, range.batches().size()), range.certificate());
         long before = divergedInRecovery;
@@ -296,7 +306,93 @@ public final class Cursor {
         } catch (ClientException contradicts) {
             divergedInRecovery = before;
             throw InvalidProofException.outdated("its batches contradict what has been read");
+        } catch (InvalidProofException doesNotFit) {
+            trusted.verifier().verify(rest);
+            throw InvalidProofException.outdated(String.valueOf(doesNotFit.getMessage()));
         }
+    }
+
+    /**
+     * P3: moves past a mirror's range that lies further on, only if a certified checkpoint shows that the members have dropped all before
+     * it. As at a trim point, no hash spans the hole, so the last recovery must have kept both its sides. What is refused leaves the cursor
+     * as it was, and the members' trim point then gives the verdict.
+     */
+    private @Nullable MessageIterator jumpTo(CertifiedRange range, Message.Source source, Consumer<Gap> onGap)
+            throws InvalidProofException {
+        Batch first = range.first();
+        CertifiedCheckpoint proof = provenTrim;
+        if (proof == null || first.height() > proof.checkpoint().start().height()) {
+            throw new InvalidProofException("the batches pass over some that the members keep");
+        }
+        trusted.verifier().verify(range);
+        verifyIsKept(range.certificate());
+        long rangeView = trusted.viewOf(range);
+        ChainHead at = head != null ? head : ((Position) start).batch();
+        long fromOffset = firstMissedOffset(known.number());
+        boolean missesSome = !wantsNothingBefore(range) && first.header().firstOffset() > fromOffset;
+        boolean fits = first.height() == at.height() + 1
+                ? first.follows(at)
+                : first.header().firstOffset() >= at.nextOffset();
+        if (!fits || LeaderSchedule.recoveryOf(rangeView) > known.number() || !mayLeaveItsPlace(missesSome)) {
+            throw InvalidProofException.outdated("its batches may not continue what has been read");
+        }
+        if (missesSome) {
+            var resumeAt = new Position(
+                    name, first.header().firstOffset(), first.head(), earliestViewOf(rangeView, first.height()));
+            onGap.accept(new Gap(fromOffset, resumeAt, proof));
+        }
+        head = null;
+        height = first.height() - 1;
+        nextOffset = Math.max(nextOffset, first.header().firstOffset());
+        return advance(range.batches(), rangeView, source);
+    }
+
+    /** The same judgement as {@link #checkJumps}, ahead of the jump. */
+    private boolean mayLeaveItsPlace(boolean isReportedAsGap) {
+        Position left = placeToLeave();
+        KeptHead kept = known.keptOf(partition);
+        if (left == null || kept == null || left.batch().height() == 0) {
+            return true;
+        }
+        ChainHead batch = left.batch();
+        return !isLost(LeaderSchedule.recoveryOf(left.view()), batch)
+                && (isReportedAsGap || !kept.mayGiveUp(left.view(), batch.height(), batch.hash()));
+    }
+
+    /** False while it is unlocated, or located on one member's word. A mirror would answer for that word. */
+    public boolean knowsItsPlace() {
+        return head != null || start instanceof Position;
+    }
+
+    /** For a start at an offset or a time that the members no longer have, and so cannot locate. */
+    public void startAtGenesisUnlessItKnowsItsPlace() {
+        if (!knowsItsPlace()) {
+            pin(trusted.genesis(partition), 0);
+        }
+    }
+
+    /** True while the batches that come next may hold only messages from before its offset or time. */
+    public boolean isBeforeItsStart() {
+        return head != null && (head.nextOffset() < nextOffset || head.timeMillis() < fromTimeMillis);
+    }
+
+    /** By the range's own word. */
+    public boolean wantsNothingBefore(CertifiedRange range) {
+        return wantsNothingUpTo(
+                range.first().header().firstOffset(), range.first().timeMillis());
+    }
+
+    /** By the checkpoint's own word: whether a jump to its trim point would be a gap. */
+    public boolean missesSomeBefore(CertifiedCheckpoint proof) {
+        ChainHead trim = proof.checkpoint().start().head();
+        return trim.height() > height
+                && !wantsNothingUpTo(trim)
+                && trim.nextOffset() > firstMissedOffset(proof.batch().recovery());
+    }
+
+    /** After a loss, later messages may have taken the offsets below the saved one. */
+    private long firstMissedOffset(long inRecovery) {
+        return inRecovery == 0 ? Math.max(nextOffset, gapFromOffset) : nextOffset;
     }
 
     /** The time of the last batch that it has verified, or else of the one at which it was started. It is 0 if that is unknown. */
@@ -576,14 +672,10 @@ public final class Cursor {
      */
     public Optional<Gap> onTrimmed(CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
         ChainHead trim = proof.checkpoint().start().head();
-        InvalidProofException.check(
-                proof.partition() == partition && trim.height() > askedAfter,
-                "it says that data has expired which its own checkpoint keeps");
-        trusted.verifier().verify(proof);
+        verifyTrimPoint(proof, askedAfter);
         if (trim.height() <= height) {
             return Optional.empty();
         }
-        verifyIsKept(proof.batch().certificate());
         long checkpointView = trusted.viewOf(proof.batch());
         long recovery = LeaderSchedule.recoveryOf(checkpointView);
         InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
@@ -593,13 +685,9 @@ public final class Cursor {
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw contradicted(position, checkpointView);
         }
-        // After a loss, later messages may have taken the offsets below the saved one.
-        long fromOffset = recovery == 0 ? Math.max(nextOffset, gapFromOffset) : nextOffset;
+        long fromOffset = firstMissedOffset(recovery);
         boolean missesSome = !wantsNothingUpTo(trim) && trim.nextOffset() > fromOffset;
-        Position left = beforeCheckpoints != null
-                ? Position.after(
-                        name, beforeCheckpoints, earliestViewOf(viewBeforeCheckpoints, beforeCheckpoints.height()))
-                : origin;
+        Position left = placeToLeave();
         if (left != null
                 && left.batch().height() > 0
                 && left.batch().height() < trim.height()
@@ -611,6 +699,27 @@ public final class Cursor {
         pin(trim, checkpointView);
         lastRecovery = recovery;
         return missesSome ? Optional.of(new Gap(fromOffset, positionAfter(trim), proof)) : Optional.empty();
+    }
+
+    /** Checks that the checkpoint shows the batch after {@code askedAfter} to be gone. */
+    public void verifyTrimPoint(CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        long trimHeight = proof.checkpoint().start().height();
+        InvalidProofException.check(
+                proof.partition() == partition && trimHeight > askedAfter,
+                "it says that data has expired which its own checkpoint keeps");
+        trusted.verifier().verify(proof);
+        if (trimHeight > height) {
+            verifyIsKept(proof.batch().certificate());
+            provenTrim = proof;
+        }
+    }
+
+    /** What a recovery must have kept for a jump to continue what was read. */
+    private @Nullable Position placeToLeave() {
+        return beforeCheckpoints != null
+                ? Position.after(
+                        name, beforeCheckpoints, earliestViewOf(viewBeforeCheckpoints, beforeCheckpoints.height()))
+                : origin;
     }
 
     /** Below the trim point the pin cannot be checked any more, only its plausibility. */

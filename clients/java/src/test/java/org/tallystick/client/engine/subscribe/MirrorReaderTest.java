@@ -57,7 +57,7 @@ class MirrorReaderTest {
             held.put(partition, List.copyOf(exchange.log.of(partition).subList(0, BATCHES - 2)));
         }
         exchange.runFor(60_000);
-        exchange.mirror = this::accept;
+        exchange.mirror = (port, receiver) -> accept(receiver);
     }
 
     private Network.Connection accept(Network.Receiver receiver) {
@@ -204,8 +204,8 @@ class MirrorReaderTest {
 
         readAll();
 
-        assertThat(app.mirrorFailures).isNotEmpty().allMatch(why -> why.contains("gave up"));
-        assertThat(fromMirrors()).isPositive();
+        assertThat(app.mirrorFailures).isEmpty();
+        assertThat(fromMirrors()).isEqualTo(10 + BATCHES - 2);
     }
 
     /** Only more liars than the exchange tolerates could sign such a batch. But it is not for a mirror to say so. */
@@ -228,11 +228,13 @@ class MirrorReaderTest {
                 5));
         held.put(FIRST_ID, rival);
         app.messages.clear();
+        int fetchesBefore = fetches;
 
         subscriber.seek(FIRST, saved);
         exchange.runFor(500);
 
-        assertThat(app.mirrorFailures).isNotEmpty().allMatch(why -> why.contains("contradict"));
+        assertThat(fetches).isGreaterThan(fetchesBefore);
+        assertThat(app.mirrorFailures).isEmpty();
         assertThat(app.messages).hasSize(BATCHES - 3);
         assertThat(app.errors).isEmpty();
     }

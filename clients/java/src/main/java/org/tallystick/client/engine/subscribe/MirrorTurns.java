@@ -1,0 +1,127 @@
+package org.tallystick.client.engine.subscribe;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.config.MirrorAddress;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+
+/** Gives errands their turns at one mirror, and holds a connection to it only while there are any. */
+final class MirrorTurns {
+    /** What all open requests may bring together, beside the last range of each. */
+    private static final int WINDOW_BYTES = 8 * Limits.MIB;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Fetcher fetcher;
+    private final MirrorAddress mirror;
+    private final Scheduler.DeferredTask step;
+    private final Set<MirrorErrand> waiting = new LinkedHashSet<>(0);
+    private @Nullable MirrorLink link;
+
+    MirrorTurns(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, MirrorAddress mirror) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.fetcher = fetcher;
+        this.mirror = mirror;
+        this.step = scheduler.deferred(this::step);
+    }
+
+    void add(MirrorErrand errand) {
+        waiting.add(errand);
+        proceed();
+    }
+
+    void forget(MirrorErrand errand) {
+        waiting.remove(errand);
+        proceed();
+    }
+
+    void proceed() {
+        if (link != null || !waiting.isEmpty()) {
+            step.request();
+        }
+    }
+
+    /** Hands over one range at a time, so that the application can pause between them. */
+    private void step() {
+        MirrorLink open = link;
+        if (open != null && open.failure() != null) {
+            onFailed(open);
+        } else if (fetcher.isPaused()) {
+            return;
+        } else if (open != null) {
+            takeNext(open);
+            askForMore(open);
+        } else if (!waiting.isEmpty()) {
+            link = new MirrorLink(scheduler, trusted, fetcher.route, mirror, step::request);
+        }
+    }
+
+    private void takeNext(MirrorLink open) {
+        for (MirrorLink.Request request : open.requests()) {
+            CertifiedRange range = request.nextRange();
+            if (range != null) {
+                take(open, request, range);
+                step.request();
+                return;
+            }
+            if (request.isOver()) {
+                open.remove(request);
+                request.report();
+            }
+        }
+    }
+
+    private static void take(MirrorLink open, MirrorLink.Request request, CertifiedRange range) {
+        try {
+            if (!request.errand.take(range, open.member())) {
+                request.dropTheRest();
+            }
+        } catch (InvalidProofException e) {
+            open.fail(request, "it sent damaged or forged data: " + e.getMessage());
+        }
+    }
+
+    private void askForMore(MirrorLink open) {
+        if (open.failure() == null && waiting.isEmpty() && open.requests().isEmpty()) {
+            close();
+            return;
+        }
+        int errands = Math.max(1, waiting.size() + open.requests().size());
+        int bytes = Math.max(MirrorLink.LEAST_BYTES, Math.min(MirrorLink.MOST_BYTES, WINDOW_BYTES / errands));
+        for (Iterator<MirrorErrand> next = waiting.iterator();
+                next.hasNext() && open.isReady() && open.askedBytes() + bytes <= WINDOW_BYTES; ) {
+            open.ask(next.next(), bytes);
+            next.remove();
+        }
+    }
+
+    /** One broken connection, or one damaged partition, says little about the rest. A second failure does. */
+    private void onFailed(MirrorLink open) {
+        boolean isFirst = fetcher.route.mirrors().onFailed(mirror, String.valueOf(open.failure()));
+        var errands = new ArrayList<MirrorErrand>();
+        open.requests().forEach(request -> errands.add(request.errand));
+        errands.addAll(waiting);
+        close();
+        for (MirrorErrand errand : errands) {
+            if (!errand.isEnded()) {
+                errand.onMirrorFailed(isFirst && open.mightHaveServed(errand));
+            }
+        }
+    }
+
+    void close() {
+        waiting.clear();
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+    }
+}
