@@ -139,8 +139,9 @@ final class CopyIndex {
 
     private void warnOf(Path export, MalformedException why) {
         if (warnedOf.add(export)) {
-            System.err.println("Warning: " + export + " is damaged or has not all arrived, and is not served until it is whole: "
-                    + why.getMessage() + ".");
+            System.err.println(
+                    "Warning: " + export + " is damaged or has not all arrived, and is not served until it is whole: "
+                            + why.getMessage() + ".");
         }
     }
 }

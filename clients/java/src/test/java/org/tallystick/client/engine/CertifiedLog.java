@@ -344,8 +344,8 @@ public final class CertifiedLog {
     public CertifiedRange checkpoint(
             int partition, int trimHeight, long timeMillis, long governanceHeight, RowRemoval removal) {
         int height = of(partition).size();
-        var checkpoint = new Checkpoint(
-                snapshotAt(partition, height), snapshotAt(partition, trimHeight), retention, removal);
+        var checkpoint =
+                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), retention, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, governanceHeight, checkpoint)
                         .atLevel(level),

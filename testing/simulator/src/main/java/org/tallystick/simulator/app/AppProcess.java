@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -17,6 +16,7 @@ import org.tallystick.client.engine.route.Network.Connection;
 import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
@@ -34,7 +34,6 @@ import org.tallystick.simulator.machine.SimulatedClock;
 import org.tallystick.simulator.machine.SimulatedConnection;
 import org.tallystick.simulator.machine.SimulatedCopy;
 import org.tallystick.simulator.machine.SimulatedMirror;
-import org.tallystick.client.model.Gap;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
@@ -95,8 +94,12 @@ public final class AppProcess {
         clock.setDateError(context.dice().nextLong(-60_000, 60_000));
         loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
         rosters = new LatestRoster(roster);
-        boolean knowsCopies = context.group(0).network().hasMirrors() && context.dice().chance(0.7);
-        soundCopies = knowsCopies ? EnumSet.allOf(SimulatedCopy.class) : EnumSet.noneOf(SimulatedCopy.class);
+        boolean knowsCopies =
+                context.group(0).network().hasMirrors() && context.dice().chance(0.7);
+        soundCopies = EnumSet.noneOf(SimulatedCopy.class);
+        if (knowsCopies && !options.homeOnly()) {
+            soundCopies.addAll(List.of(SimulatedCopy.values()));
+        }
         engine = new ClientEngine(
                 new Identity(
                         rosters.get(),
@@ -105,7 +108,9 @@ public final class AppProcess {
                         context.checker().apps().secrets().isInUse()
                                 ? context.founders().keyringOf(app)
                                 : TopicKeyring.EMPTY,
-                        context.group(0).network().hasMirrors() ? SimulatedMirror.allOf(roster, knowsCopies) : List.of()),
+                        context.group(0).network().hasMirrors()
+                                ? SimulatedMirror.allOf(roster, knowsCopies)
+                                : List.of()),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)
                         .withListener(new MemberListener() {

@@ -62,7 +62,8 @@ final class GapSearch extends MirrorErrand {
         if (next == null || isOver) {
             giveBack();
         } else if (sources.awaitsQuorum) {
-            // To go on would lose those messages for good. The member's next word of the gap brings the next question to a quorum.
+            // To go on would lose those messages for good. The member's next word of the gap brings the next question
+            // to a quorum.
             scheduler.alarm(this::giveBack).setIn(SLOW_RETRY_MICROS);
         } else {
             asked = next;
@@ -97,7 +98,8 @@ final class GapSearch extends MirrorErrand {
     boolean take(CertifiedRange range, int mirrorsMember) throws InvalidProofException {
         Source source = asked();
         long firstHeight = range.first().height();
-        boolean losesNothing = firstHeight <= cursor.height() + 1 || (firstHeight <= trimHeight && cursor.wantsNothingBefore(range));
+        boolean losesNothing =
+                firstHeight <= cursor.height() + 1 || (firstHeight <= trimHeight && cursor.wantsNothingBefore(range));
         if (isProbe && !losesNothing) {
             return false;
         }
@@ -114,7 +116,8 @@ final class GapSearch extends MirrorErrand {
                 throw e;
             }
             if (source.uselessUpToHeight == 0) {
-                mirrors.tell(source.mirror, "this reader cannot use some of its " + cursor.name + ": " + e.getMessage());
+                mirrors.tell(
+                        source.mirror, "this reader cannot use some of its " + cursor.name + ": " + e.getMessage());
             }
             // What lies before a probe's answer has yet to be looked at.
             hasCome = !isProbe;

@@ -51,7 +51,8 @@ final class GapSources {
     Source earliest(long afterHeight, long untilHeight) {
         return sources.stream()
                 .filter(source -> source.nextHeight <= untilHeight)
-                .min(Comparator.<Source>comparingLong(source -> Math.max(afterHeight + 1, source.nextHeight)).thenComparingLong(source -> source.slowMicros))
+                .min(Comparator.<Source>comparingLong(source -> Math.max(afterHeight + 1, source.nextHeight))
+                        .thenComparingLong(source -> source.slowMicros))
                 .orElse(null);
     }
 

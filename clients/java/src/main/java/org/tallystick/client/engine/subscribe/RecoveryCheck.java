@@ -145,7 +145,10 @@ final class RecoveryCheck {
 
     private void ask() {
         waiting.removeIf(assignment -> assignment.isRetired);
-        if (isAsking || (waiting.isEmpty() && awaitingAnswers.isEmpty() && fetcher.assignments().isEmpty())) {
+        if (isAsking
+                || (waiting.isEmpty()
+                        && awaitingAnswers.isEmpty()
+                        && fetcher.assignments().isEmpty())) {
             return;
         }
         isAsking = true;

@@ -64,7 +64,8 @@ class MirrorsAsSourcesTest {
                         return;
                     }
                     List<ToClient> answers = answer((ToNode.Fetch) message);
-                    exchange.after(answerMillis, () -> exchange.afterOneHop(() -> answers.forEach(receiver::onMessage)));
+                    exchange.after(
+                            answerMillis, () -> exchange.afterOneHop(() -> answers.forEach(receiver::onMessage)));
                 }
 
                 @Override
