@@ -807,7 +807,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1603](bug-ops-1603.md) | OPS-1603: a node could not restart during its second rotation of keys |
 | [bug-ops-1661](bug-ops-1661.md) | OPS-1661: a late rescue let segments expire that it had never read |
 | [bug-ops-1701](bug-ops-1701.md) | OPS-1701: `sign` said that a partition would stay halted, and it would not have |
-| [bug-ops-1702](bug-ops-1702.md) | OPS-1702: `sign` does not foretell a halt where the stores lack a resume point (open) |
+| [bug-ops-1702](bug-ops-1702.md) | OPS-1702: `sign` does not foretell a halt where the stores lack a resume point |
 | [bug-ops-1407](bug-ops-1407.md) | OPS-1407: `enact` promised that a second recovery would save a late member's decisions |
 | [bug-core-1403](bug-core-1403.md) | CORE-1403: a folder that was rebuilt before the vote got the new level's stamp |
 | [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics showed a newcomer under its predecessor's name |
@@ -860,3 +860,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-core-305](bug-core-305.md) | CORE-305: a node whose cold store hung did not come back from an enactment |
 | [bug-core-304](bug-core-304.md) | CORE-304: the audit called a newcomer's sound folder NOT SOUND |
 | [bug-ops-306](bug-ops-306.md) | OPS-306, REV-314: a listed group did not run, and nothing showed it or tried it again |
+| [bug-ops-307](bug-ops-307.md) | OPS-307: a supplied folder lost its last acknowledged batch, and nothing showed it |
+| [bug-ops-305](bug-ops-305.md) | OPS-305: the governance log in another group's backup was left out, and nothing showed it |
+| [a-supply-above-a-fallen-floor](a-supply-above-a-fallen-floor.md) | OPS-304, the second of that number: `sign` gave up a supply after another member had started afresh |
+| [bug-kn-48](bug-kn-48.md) | KN-48: four gaps in `rescue`, `supply` and `sign` |
+| [bug-kn-17](bug-kn-17.md) | KN-17: whole cold history was called damaged after a recovery |

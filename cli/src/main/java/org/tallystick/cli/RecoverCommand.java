@@ -113,7 +113,8 @@ final class RecoverCommand {
         var copies = new TreeMap<Integer, Path>();
         if (ofRoot != null) {
             groups.namedOrAll(config).stream()
-                    .filter(group -> group != GroupTree.ROOT && group <= GroupTree.MAX_CHILDREN)
+                    .filter(group ->
+                            group != GroupTree.ROOT && (group <= GroupTree.MAX_CHILDREN || underWay.containsKey(group)))
                     .forEach(group -> copies.put(group, ofRoot));
         }
         RecoveryGroups.Step step = (group, own) -> supply(nodeOf(config, group, own, !skipsCold), own, backups);

@@ -64,8 +64,12 @@ final class RecoverRescueCommand implements Callable<Integer> {
         Roster roster = node.seat().roster();
         var rescue = new Rescue(node, own, RecoverCommand::note);
         try (var file = new RescueFile(to, roster, sealedLines(rescue, roster))) {
-            rescue.writeTo(file, backups);
+            List<Path> unread = rescue.writeTo(file, backups);
             System.out.println(file.summary("This node holds no intact message that the recovery gives up."));
+            if (!unread.isEmpty()) {
+                throw new CommandException(to + " lacks what only these folders hold, since they cannot be read: "
+                        + unread + ". Keep them, and run this again with another --out if they can be mended.");
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -278,12 +279,15 @@ final class RecoverSignCommand implements Callable<Integer> {
         }
         int needed = roster.group(0).maxFaulty() + 1;
         var lacking = new ArrayList<String>();
+        var owing = new TreeSet<Integer>();
         for (int group = 1; group <= GroupTree.MAX_CHILDREN; group++) {
             boolean exists = group <= review.children()
                     || (charters != null && Files.exists(CharterFile.pathIn(charters, group)));
             int copies = review.governanceCopiesFrom(group).size();
             if (exists && copies < needed) {
                 lacking.add(copies + " from group " + group);
+            } else if (exists) {
+                owing.addAll(review.owingACopyFrom(group));
             }
         }
         if (!lacking.isEmpty()) {
@@ -294,6 +298,17 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + String.join(" and ", lacking)
                             + ". Each member stops its node in such a group, runs `tally recover supply` there with this folder, and starts it again."
                             + " Only if they cannot be had, add --without-other-groups.");
+        }
+        owing.removeIf(member -> without.contains(roster.memberName(member)));
+        if (!owing.isEmpty()) {
+            String names = SafeText.memberNames(roster, List.copyOf(owing));
+            throw new CommandException(
+                    "Nothing was signed, because the plan may lose decisions that other groups have acted on. Fewer than "
+                            + needed
+                            + " of a group's copies of the governance log are from folders that were neither restored nor"
+                            + " emptied, so it needs those of these members too: " + names
+                            + ". Each runs `tally recover supply` for its other groups, with --from for any backup."
+                            + " Only if theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
         if (charters == null && review.children() == 0) {
             System.out.println(

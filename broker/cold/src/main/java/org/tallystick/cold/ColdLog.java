@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
@@ -27,6 +28,7 @@ import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.history.BlockUse;
 import org.tallystick.storage.history.ColdTier;
 import org.tallystick.storage.history.HeightSet;
+import org.tallystick.storage.state.LogBranch;
 
 /** Reads blocks from the segments. Nothing is returned unless this node has sealed it, and it is of its log's branch. Thread-safe. */
 final class ColdLog implements ColdTier {
@@ -119,6 +121,28 @@ final class ColdLog implements ColdTier {
         return Optional.empty();
     }
 
+    @Override
+    public boolean lacksOnlyACertificate(int partition, long height) throws IOException {
+        LogBranch branch = store.localLog().branch(partition);
+        if (!branch.isKept() || height > branch.enacted().of(partition).height()) {
+            return false;
+        }
+        List<SegmentName> names = holding(bucket.namesFrom(partition, height, NodeBucket.MAX_CANDIDATES), height);
+        try {
+            for (SegmentName name : names) {
+                Leaf last = bucket.directoryOf(name).holding(height).last();
+                boolean isKept = branch.enacted().basesAfter(partition, last.view()).stream()
+                        .allMatch(base -> height <= base.height());
+                if (!isKept || !branch.enacted().givesUp(last)) {
+                    return false;
+                }
+            }
+            return !names.isEmpty();
+        } catch (MalformedException damaged) {
+            return false;
+        }
+    }
+
     /** Those of the latest recovery come first. */
     static List<SegmentName> holding(List<SegmentName> names, long height) {
         return names.stream()
@@ -148,6 +172,17 @@ final class ColdLog implements ColdTier {
             var _ = directory.bodyOf(entry, ByteBuffer.wrap(bytes, entry.bodyPosition(), entry.bodyBytes()));
         }
         return name.directoryBytes() + bytes.length;
+    }
+
+    /** True if the segment is of no use because a recovery has given up a certificate in it, which is no fault of the store. */
+    boolean isGivenUp(SegmentName name) throws IOException {
+        RecoveryBases enacted = store.localLog().enactedRecovery();
+        try {
+            return name.recovery() < enacted.number()
+                    && bucket.directoryOf(name).blocks().stream().anyMatch(block -> enacted.givesUp(block.last()));
+        } catch (MalformedException damaged) {
+            return false;
+        }
     }
 
     /** So that what was read earlier does not hide a loss. */

@@ -35,9 +35,11 @@ record ColdParts(
     }
 
     /** Keeps whatever the disk still has of these heights, and has the rest fetched from peers. Both are then uploaded again. */
-    void refill(int partition, long afterHeight, long lastHeight) {
-        counters.onFault(partition, "it has no good copy of height " + (afterHeight + 1));
-        bucket.stampAgain();
+    void refill(int partition, long afterHeight, long lastHeight) throws IOException {
+        if (!log.lacksOnlyACertificate(partition, afterHeight + 1)) {
+            counters.onFault(partition, "it has no good copy of height " + (afterHeight + 1));
+            bucket.stampAgain();
+        }
         log.forget(partition);
         store.localLog().recall(partition, afterHeight, lastHeight);
         // Each repair adds the next height if that is missing too.

@@ -103,8 +103,10 @@ final class SegmentReleaser {
             parts.counters().releasedBytes.add(bytes);
             return true;
         } catch (MalformedException e) {
-            parts.counters()
-                    .onFault(partition, "the segment " + name.text() + " is of no use, because " + e.getMessage());
+            if (!parts.log().isGivenUp(name)) {
+                parts.counters()
+                        .onFault(partition, "the segment " + name.text() + " is of no use, because " + e.getMessage());
+            }
             return false;
         }
     }

@@ -16,9 +16,11 @@ import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.history.HeightSet;
 
 /**
  * What an object store holds beyond a gap, once a {@link BackupUpdate} has led the data folder up to that. The folder cannot take it,
@@ -40,8 +42,21 @@ public final class StrandedHistory {
 
     /** Lets the replica report and supply what is stranded. */
     public void addTo(StoppedReplica replica) throws IOException {
-        ends().forEach(replica::addStranded);
-        governance().forEach(range -> replica.addStranded(range.certificate()));
+        for (QuorumProof end : ends()) {
+            replica.addStranded(end, resumesBehindEveryGap(end.leaf()));
+        }
+        governance().forEach(range -> replica.addStranded(range.certificate(), true));
+    }
+
+    /** A running node passes a gap that no peer can fill only by its resume point (P8). */
+    private boolean resumesBehindEveryGap(Leaf end) throws IOException {
+        int partition = end.partition();
+        long resumesAfter = bucket.resumePoint(partition)
+                .map(point -> point.head().height())
+                .orElse(0L);
+        var named = new HeightSet();
+        namesBeyondTheFolder(partition).forEach(name -> named.add(name.afterHeight(), name.lastHeight()));
+        return resumesAfter > store.height(partition) && named.endOfRunAfter(resumesAfter) >= end.height();
     }
 
     /**

@@ -197,6 +197,33 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void wholeSegmentsWhoseCertificatesARecoveryGaveUpAreAskedForAnewAndNotCalledDamaged() throws IOException {
+        log.view = 1;
+        grow(2, Retention.DEFAULT);
+        goCold();
+        // The reporters have only a lock of an earlier view on the last batch.
+        log.view = 0;
+        log.recover();
+        log.publish(1, 10);
+        node.follow();
+
+        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).hasMessageContaining("is whole");
+        assertThat(node.store.damage()).isNotEmpty().allMatch(node.store::lacksOnlyACertificate);
+        node.repairsAtATime = 0;
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+
+        assertThat(node.warnings).isEmpty();
+        assertThat(node.cold().counters().faults.sum()).isZero();
+
+        for (String key : objects.segments()) {
+            objects.delete(key);
+        }
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+        assertThat(node.cold().counters().faults.sum()).isPositive();
+        assertThat(node.store.damage()).isNotEmpty().noneMatch(node.store::lacksOnlyACertificate);
+    }
+
+    @Test
     void aLogThatLaterRecoveriesGaveUpStillReadsItsSegmentsFromBeforeAnEarlierOne() throws IOException {
         grow(2, Retention.DEFAULT);
         log.recover();

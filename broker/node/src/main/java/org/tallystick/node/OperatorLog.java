@@ -13,6 +13,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.assembly.NodeObserver;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.storage.history.GivenUpCertificateException;
 
 /** Tells the operator what happens in the node, and what to do about it. */
 final class OperatorLog implements NodeObserver {
@@ -57,19 +58,26 @@ final class OperatorLog implements NodeObserver {
 
     @Override
     public void onDamagedRead(DamagedHistoryException damage) {
-        damagedReads.increment(damage.isOutage() ? 0 : 1);
+        damagedReads.increment(damage.isOutage() || GivenUpCertificateException.isCauseOf(damage) ? 0 : 1);
         LOG.warn(LogLimiter.onceAPeriod("damage"), damage.getMessage());
     }
 
     @Override
     public void onDamageWaiting(List<Height> places) {
-        if (places.isEmpty()) {
+        if (places.isEmpty() && isDamaged) {
             LOG.info("All known damage has been repaired with certified copies from other members, or has expired.");
-        } else if (!isDamaged) {
+        } else if (!places.isEmpty() && !isDamaged) {
             LOG.warn(
                     "Part of this node's log is damaged or missing. Readers are sent to other members, and it is fetching a good copy. Check the disk, unless its object store is new. If you have given up cold history, keep the store until this node is ready.");
         }
         isDamaged = !places.isEmpty();
+    }
+
+    @Override
+    public void onCertificatesWaiting(List<Height> places) {
+        LOG.info(
+                LogLimiter.onceAPeriod("certificates"),
+                "A recovery has given up the certificates of some kept batches in cold history. This node is fetching later ones.");
     }
 
     @Override

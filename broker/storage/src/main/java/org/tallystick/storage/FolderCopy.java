@@ -38,6 +38,11 @@ public final class FolderCopy implements Closeable {
         disk = OverlayDisk.open(folder, scratch);
     }
 
+    /** The group whose node wrote it. */
+    public int group() throws IOException {
+        return FolderStamp.read(disk).group();
+    }
+
     /** Close the store before the next is opened. */
     public Store open(Seat seat, Consumer<String> notes) {
         return DataFolder.openOn(disk, scratch, seat, StoreOptions.DEFAULT, () -> {}, notes);

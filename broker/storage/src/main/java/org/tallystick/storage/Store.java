@@ -285,6 +285,11 @@ public final class Store implements Journal, History, AutoCloseable {
         return historyRepair.damage();
     }
 
+    /** True if that item of {@link #damage} is whole, and waits only because a recovery has given up its certificate. */
+    public boolean lacksOnlyACertificate(Height listed) {
+        return historyRepair.lacksOnlyACertificate(listed);
+    }
+
     /**
      * Stores a good copy of damaged batches. Returns false if they are not damaged, cannot be placed yet, or find no room.
      *

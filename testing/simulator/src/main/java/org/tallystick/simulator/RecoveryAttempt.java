@@ -13,12 +13,12 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ScarceHistory;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.RecoveryRefusedException;
-import org.tallystick.consensus.recovery.ScarceHistory;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.faults.lies.Dice;
@@ -322,7 +322,9 @@ final class RecoveryAttempt {
 
     /** What {@code sign} would say of the reports so far. */
     List<ScarceHistory> scarceHistory() {
-        return plannerWithReports().scarceHistory();
+        var scarce = new ScarceHistory.Finder();
+        reports.values().forEach(scarce::add);
+        return scarce.below(plannerWithReports()::floorHeight, roster().group(groupId));
     }
 
     /** As {@code sign} asks of members with a hole that nobody can fill. They keep the folders that have reported. */

@@ -17,12 +17,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.GivenUpSegments;
+import org.tallystick.cold.ScarceHistory;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.consensus.recovery.ScarceHistory;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -412,7 +411,6 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     }
 
     @Test
-    @KnownBug("OPS-1702")
     void withoutAResumePointThereTheHaltIsForetold() {
         long height = member(CUSTOMS).store().startHeight(partition) + 8;
         reporting = RecoveryAttempt::reportWithWhatIsStranded;

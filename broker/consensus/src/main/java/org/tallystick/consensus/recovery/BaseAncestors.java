@@ -17,7 +17,7 @@ import org.tallystick.ledger.log.Batch;
 final class BaseAncestors implements RecoveryImport.Pass {
     private final RecoveryBases bases;
 
-    /** By the last hash of each range so far, those of the earlier ranges that it continues. */
+    /** By the last hash of each range so far, those of the ranges that it continues. */
     private final Map<Digest, Set<Digest>> continued = new HashMap<>();
 
     BaseAncestors(RecoveryBases bases) {
@@ -25,24 +25,22 @@ final class BaseAncestors implements RecoveryImport.Pass {
     }
 
     @Override
-    public void addSupplied(SuppliedRange next) {
-        add(next.range().batches());
+    public boolean addSupplied(SuppliedRange next) {
+        return add(next.range().batches());
     }
 
     @Override
-    public void addLocks(NodeReport report) {
-        for (NodeReport.Claim claim : report.claims()) {
-            if (claim.lock() != null) {
-                add(claim.lock().batches());
-            }
-        }
+    public void addLock(NodeReport.Claim claim) {
+        var _ = claim.lock() != null && add(claim.lock().batches());
     }
 
-    private void add(List<Batch> batches) {
+    /** Returns true if their end is new. A range that was added before them may continue that. */
+    private boolean add(List<Batch> batches) {
         if (batches.isEmpty()) {
-            return;
+            return false;
         }
         Digest ancestor = batches.getLast().hash();
+        boolean isNew = !continued.containsKey(ancestor);
         Set<Digest> earlier = continued.computeIfAbsent(ancestor, _ -> new HashSet<>());
         for (int i = batches.size() - 1; i >= 0 && batches.get(i).hash().equals(ancestor); i--) {
             ancestor = batches.get(i).header().parent();
@@ -50,6 +48,7 @@ final class BaseAncestors implements RecoveryImport.Pass {
                 earlier.add(ancestor);
             }
         }
+        return isNew;
     }
 
     /** The bases' hashes, and the last hash of each range that leads to one. */

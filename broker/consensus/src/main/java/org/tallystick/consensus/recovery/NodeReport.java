@@ -3,6 +3,7 @@ package org.tallystick.consensus.recovery;
 import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.HeightSpan;
@@ -148,7 +149,7 @@ public record NodeReport(
             return inUse > verifier.roster().group(group).maxFaulty();
         }
 
-        static Claim read(ByteReader in) {
+        public static Claim read(ByteReader in) {
             return new Claim(in.u32(), in.optional(CertifiedHeader::read), in.optional(Claim::readLock));
         }
 
@@ -203,6 +204,18 @@ public record NodeReport(
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
         this(group, member, number, counter, claims, enacted, null, 0, List.of(), List.of(), null, false);
+    }
+
+    /** One partition's holes, in order. Any beyond what a report may list are joined to the last that it does. */
+    public static List<HeightSpan> fewOf(List<HeightSpan> holes) {
+        if (holes.size() <= MAX_HOLES_PER_PARTITION) {
+            return holes;
+        }
+        var few = new ArrayList<>(holes.subList(0, MAX_HOLES_PER_PARTITION));
+        HeightSpan last = few.removeLast();
+        few.add(new HeightSpan(
+                last.partition(), last.firstHeight(), holes.getLast().lastHeight()));
+        return few;
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {

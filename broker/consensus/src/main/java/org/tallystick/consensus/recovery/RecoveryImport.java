@@ -32,11 +32,18 @@ import org.tallystick.ledger.roster.Seat;
 public final class RecoveryImport {
     private static final int SYNC_BYTES = 4 * Limits.MIB;
 
-    /** One reading of the recovery's files. Give it all supplied batches, in the planner's order, and then all reports. */
+    /** One reading of the recovery's files. Give it all supplied batches, again while that gets it further, and then all claims. */
     public interface Pass {
-        void addSupplied(SuppliedRange next) throws InvalidProofException;
+        /** Returns true if they were of use. */
+        boolean addSupplied(SuppliedRange next) throws InvalidProofException;
 
-        void addLocks(NodeReport report) throws InvalidProofException;
+        void addLock(NodeReport.Claim claim) throws InvalidProofException;
+
+        default void addLocks(NodeReport report) throws InvalidProofException {
+            for (NodeReport.Claim claim : report.claims()) {
+                addLock(claim);
+            }
+        }
     }
 
     private final Seat seat;
@@ -64,43 +71,42 @@ public final class RecoveryImport {
         verifier = RecoveryPlanner.verifierFor(seat.roster(), seat.groupId());
     }
 
-    /** The files may not fit in memory, so they are read twice: to find what leads to the bases, and to store that. */
+    /** The files may not fit in memory, so there are two passes: to find what leads to the bases, and to store that. */
     public List<Pass> passes() {
         var ancestors = new BaseAncestors(bases);
         return List.of(ancestors, new Pass() {
             private @Nullable Set<Digest> wanted;
 
             @Override
-            public void addSupplied(SuppliedRange next) throws InvalidProofException {
+            public boolean addSupplied(SuppliedRange next) throws InvalidProofException {
                 wanted = wanted == null ? ancestors.hashes() : wanted;
-                if (wanted.contains(next.range().last().hash())) {
-                    storeSupplied(next);
-                }
+                return wanted.contains(next.range().last().hash()) && storeSupplied(next);
             }
 
             @Override
-            public void addLocks(NodeReport report) throws InvalidProofException {
-                storeLocks(report);
+            public void addLock(NodeReport.Claim claim) throws InvalidProofException {
+                storeLock(claim);
             }
         });
     }
 
-    private void storeSupplied(SuppliedRange next) throws InvalidProofException {
+    private boolean storeSupplied(SuppliedRange next) throws InvalidProofException {
         CertifiedRange range = next.range();
         ChainHead head = headOf(range.partition());
         List<Batch> fresh = next.after(head);
         if (fresh.isEmpty() || !next.isProven(verifier, seat.groupId())) {
-            return;
+            return false;
         }
         QuorumProof certificate = verifier.withoutNeedlessAnchor(range);
         if (bases.givesUp(certificate) || isFromAfterThePlan(certificate)) {
-            return;
+            return false;
         }
         LogStart start = next.jumpFrom(head);
         if (start != null) {
             waiting.add(new JournalRecord.Skipped(start));
         }
         store(fresh, range.certificate());
+        return true;
     }
 
     /**
@@ -111,19 +117,17 @@ public final class RecoveryImport {
         return LeaderSchedule.recoveryOf(certificate.anchorLeaf().view()) >= bases.number();
     }
 
-    /** Takes those of the report's locks that are bases. Each proves itself, so it does not matter who signed the report. */
-    private void storeLocks(NodeReport report) throws InvalidProofException {
-        for (NodeReport.Claim claim : report.claims()) {
-            LockChain lock = claim.lock();
-            if (lock != null
-                    && !locked.contains(claim.partition())
-                    && bases.of(claim.partition()).leaf().equals(lock.proof().leaf())
-                    && claim.verify(verifier, seat.groupId()).lock() != null) {
-                List<Batch> fresh = SuppliedRange.continuing(headOf(claim.partition()), lock.batches());
-                if (!fresh.isEmpty()) {
-                    locked.add(claim.partition());
-                    store(fresh, lock.proof());
-                }
+    /** Takes the lock if it is a base. It proves itself, so it does not matter whose claim it is. */
+    private void storeLock(NodeReport.Claim claim) throws InvalidProofException {
+        LockChain lock = claim.lock();
+        if (lock != null
+                && !locked.contains(claim.partition())
+                && bases.of(claim.partition()).leaf().equals(lock.proof().leaf())
+                && claim.verify(verifier, seat.groupId()).lock() != null) {
+            List<Batch> fresh = SuppliedRange.continuing(headOf(claim.partition()), lock.batches());
+            if (!fresh.isEmpty()) {
+                locked.add(claim.partition());
+                store(fresh, lock.proof());
             }
         }
     }

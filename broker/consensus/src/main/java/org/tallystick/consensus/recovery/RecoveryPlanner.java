@@ -47,7 +47,7 @@ import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * Works out a recovery from the reports. The same reports and batches give the same plan, so each authority makes its own and
- * trusts nobody's. Add all reports first, then the supplied batches.
+ * trusts nobody's. Add all reports first, then the claims of the supplied folders, and then the supplied batches.
  *
  * <p>A partition's <i>floor</i> is the highest certificate that f + 1 reports reach. An honest node can serve the log up to there.
  * Whatever lies above counts only with its batches, so a liar cannot wedge a partition with a lock that it never supplies.
@@ -55,11 +55,16 @@ import org.tallystick.ledger.trust.EpochProof;
 public final class RecoveryPlanner {
     private static final int REMEMBERED_SIGNATURES = 1 << 18;
 
+    /** How many folders of one member count. It bounds what a liar can make a signer compare. */
+    public static final int MAX_FOLDERS = 64;
+
     /**
      * @param losses all of them, of which the plan may list only the first
      * @param unsupplied the members whose reports prove more than the plan keeps
      * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, or hold a lost topic, and so cannot enact the plan
      * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
+     * @param beyondInFolders the members whose supplied folders prove more than the plan keeps
+     * @param unprovenInFolders those whose supplied folders claim more than it keeps, on the word of retired keys
      * @param unsettled the earlier recoveries that the kept logs descend from, and that the plan does not state as they were signed
      * @param unknown those of them that it could not infer either, so that it must not be signed
      */
@@ -70,6 +75,8 @@ public final class RecoveryPlanner {
             Set<Integer> unsupplied,
             Set<Integer> strayed,
             Set<Integer> unproven,
+            Set<Integer> beyondInFolders,
+            Set<Integer> unprovenInFolders,
             Set<Long> unsettled,
             Set<Long> unknown) {}
 
@@ -77,6 +84,9 @@ public final class RecoveryPlanner {
     private static final class Holding {
         final int member;
         final NodeReport.Claim stated;
+
+        /** False for a folder that is only supplied. No node will run from that, so it makes no floor and need not enact. */
+        final boolean isReported;
 
         /** Without a lock that lies beyond a gap, until that is closed. */
         NodeReport.Proven claim;
@@ -106,8 +116,9 @@ public final class RecoveryPlanner {
         /** The lowest governance height that any of its proven batches names. */
         long leastNamed = Long.MAX_VALUE;
 
-        Holding(int member, NodeReport.Claim stated, NodeReport.Proven claim) {
+        Holding(int member, NodeReport.Claim stated, NodeReport.Proven claim, boolean isReported) {
             this.member = member;
+            this.isReported = isReported;
             this.stated = stated;
             beyondAGap = stated.hasAGap() ? claim.lock() : null;
             this.claim = beyondAGap == null ? claim : claim.withLock(null);
@@ -139,10 +150,8 @@ public final class RecoveryPlanner {
                     && (mayBeBase || way.leadsTo(own, earlier))
                     && (claim.lock() == null
                             || way.isKeptBefore(claim.lock().proof().leaf(), earlier));
-            if (mayBeBase
-                    && beyondAGap != null
-                    && way.leadsTo(beyondAGap.proof().leaf(), earlier)) {
-                closeGapAt(reached);
+            if (mayBeBase && beyondAGap != null) {
+                closeGapAt(reached, way, earlier);
             }
         }
 
@@ -154,8 +163,8 @@ public final class RecoveryPlanner {
         }
 
         /** The batches up to there are kept, so a lock that follows them is as good as one that follows the head. */
-        void closeGapAt(CertifiedHeader kept) {
-            LockChain lock = beyondAGap;
+        void closeGapAt(CertifiedHeader kept, Way toThere, Map<Long, RecoveryBases> earlier) {
+            LockChain lock = beyondAGap != null ? beyondAGap : claim.lock();
             // Otherwise a liar's head could become the base without its batches (P8).
             boolean coversHead = claim.head() == null
                     || !claim.head()
@@ -164,6 +173,7 @@ public final class RecoveryPlanner {
                             .outranks(kept.certificate().leaf());
             if (lock != null
                     && coversHead
+                    && toThere.leadsTo(lock.proof().leaf(), earlier)
                     && !SuppliedRange.continuing(ChainHead.at(kept.header()), lock.batches())
                             .isEmpty()) {
                 claim = claim.withLock(lock);
@@ -226,10 +236,9 @@ public final class RecoveryPlanner {
     /** The certificates in which the suppliers' logs end. */
     private final Map<Integer, Set<Leaf>> suppliersEnds = new TreeMap<>();
 
-    private final ScarceHistory.Finder scarce = new ScarceHistory.Finder();
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
-    private int children;
+    private boolean isJoined;
     private long governanceInReceipts;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
@@ -267,7 +276,7 @@ public final class RecoveryPlanner {
                 "it is not signed with the node key that this roster lists");
         var verified = new ArrayList<Holding>();
         for (NodeReport.Claim claim : report.claims()) {
-            verified.add(new Holding(member, claim, claim.verify(verifier, group)));
+            verified.add(new Holding(member, claim, claim.verify(verifier, group), true));
         }
         var unreadable = new ArrayList<Leaf>();
         for (QuorumProof lock : report.unreadable()) {
@@ -281,13 +290,22 @@ public final class RecoveryPlanner {
         unreadable.forEach(leaf -> receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher));
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         earlier.add(report);
-        scarce.add(report);
-        children = Math.max(children, report.children());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
 
-    private void addPlacement(@Nullable PlacementProof proof) throws InvalidProofException {
+    /** Takes, before any batches, what a folder that this reporter supplies would have claimed in a report. */
+    public void addUnreported(int member, NodeReport.Claim claim) throws InvalidProofException {
+        var holding = new Holding(member, claim, claim.verify(verifier, group), false);
+        List<Holding> all = holdings.computeIfAbsent(claim.partition(), _ -> new ArrayList<>());
+        check(all.stream().filter(other -> other.member == member).count() <= MAX_FOLDERS, "it has too many folders");
+        all.add(holding);
+        if (holding.beyondAGap != null) {
+            receipts.merge(claim.partition(), holding.beyondAGap.proof().leaf(), RecoveryPlanner::higher);
+        }
+    }
+
+    public void addPlacement(@Nullable PlacementProof proof) throws InvalidProofException {
         if (proof != null && group == GroupTree.ROOT && isConclusive(() -> proof.verify(verifier))) {
             placements.add(proof);
         }
@@ -295,11 +313,6 @@ public final class RecoveryPlanner {
 
     public int reporters() {
         return reporters.size();
-    }
-
-    /** One report's word is enough, since it only makes the authorities ask for those groups' copies of the governance log. */
-    public int children() {
-        return children;
     }
 
     public boolean hasReportOf(int member) {
@@ -312,15 +325,10 @@ public final class RecoveryPlanner {
         return floor == null ? 0 : floor.header().height();
     }
 
-    /** What the plan keeps although too few reporters can serve it. */
-    public List<ScarceHistory> scarceHistory() {
-        return scarce.below(this::floorHeight, roster.group(group));
-    }
-
     /** True if that member's report proves this very head. */
     boolean isClaimedBy(int member, ChainHead head) {
         return holdings.getOrDefault(head.partition(), List.of()).stream()
-                .filter(holding -> holding.member == member)
+                .filter(holding -> holding.member == member && holding.isReported)
                 .flatMap(holding -> Stream.ofNullable(holding.claim.head()))
                 .anyMatch(claimed -> claimed.header().hash().equals(head.hash()));
     }
@@ -350,6 +358,7 @@ public final class RecoveryPlanner {
     /** Only heads of one recovery's views are sure to lie on one chain. An older one may be of a branch that was given up. */
     private @Nullable CertifiedHeader floorOf(List<Holding> all) {
         List<CertifiedHeader> heads = all.stream()
+                .filter(holding -> holding.isReported)
                 .flatMap(holding -> Stream.ofNullable(holding.claim.head()))
                 .toList();
         long latest = heads.stream().mapToLong(CertifiedHeader::recovery).max().orElse(0);
@@ -376,29 +385,52 @@ public final class RecoveryPlanner {
         List<Holding> all = holdings.computeIfAbsent(partition, _ -> new ArrayList<>());
         if (reporters.containsKey(member) && all.stream().noneMatch(holding -> holding.member == member)) {
             var none = new NodeReport.Claim(partition, null, null);
-            all.add(new Holding(member, none, none.verify(verifier, group)));
+            all.add(new Holding(member, none, none.verify(verifier, group), true));
         }
         for (Holding holding : all) {
-            if (holding.member == member) {
-                CertifiedHeader reached = holding.reached != null ? holding.reached : floorOf(all);
-                ChainHead head = reached == null
-                        ? ChainHead.genesis(roster.exchange(), partition)
-                        : ChainHead.at(reached.header());
-                if (!next.after(head).isEmpty()) {
-                    if (next.jumpFrom(head) != null) {
-                        holding.contradicted.clear();
-                    }
-                    all.stream()
-                            .filter(other -> other.isContradictedBy(next.range().batches()))
-                            .forEach(other -> holding.contradicted.add(other.member));
-                    QuorumProof certificate = verifier.withoutNeedlessAnchor(next.range());
-                    noteSeam(holding, next.jumpFrom(head) == null ? reached : null, certificate);
-                    holding.onSupplied(next.range(), certificate, undisputed());
-                } else {
-                    holding.onPassedOver(verifier.withoutNeedlessAnchor(next.range()));
+            if (holding.member == member && !leadOn(holding, all, next)) {
+                holding.onPassedOver(verifier.withoutNeedlessAnchor(next.range()));
+            }
+        }
+    }
+
+    /**
+     * Once all is supplied, takes batches that lead on from where any member's end. A supply begins at the floor of its time, which may
+     * have fallen since (P1). Returns true if the log has got further, so that all are worth offering again.
+     */
+    public boolean join(SuppliedRange next) throws InvalidProofException {
+        isJoined = true;
+        List<Holding> all = holdings.getOrDefault(next.range().partition(), List.of());
+        Leaf leaf = next.range().certificate().leaf();
+        Stream<CertifiedHeader> ends = all.stream().flatMap(holding -> Stream.ofNullable(holding.reached));
+        if (ends.allMatch(end -> leaf.outranks(end.certificate().leaf())) && next.isProven(verifier, group)) {
+            for (Holding holding : all) {
+                if (leadOn(holding, all, next)) {
+                    return true;
                 }
             }
         }
+        return false;
+    }
+
+    private boolean leadOn(Holding holding, List<Holding> all, SuppliedRange next) throws InvalidProofException {
+        CertifiedHeader reached = holding.reached != null ? holding.reached : floorOf(all);
+        ChainHead head = reached == null
+                ? ChainHead.genesis(roster.exchange(), next.range().partition())
+                : ChainHead.at(reached.header());
+        if (next.after(head).isEmpty()) {
+            return false;
+        } else if (next.jumpFrom(head) != null) {
+            holding.contradicted.clear();
+        }
+        all.stream()
+                .filter(other ->
+                        other.isReported && other.isContradictedBy(next.range().batches()))
+                .forEach(other -> holding.contradicted.add(other.member));
+        QuorumProof certificate = verifier.withoutNeedlessAnchor(next.range());
+        noteSeam(holding, next.jumpFrom(head) == null ? reached : null, certificate);
+        holding.onSupplied(next.range(), certificate, undisputed());
+        return true;
     }
 
     private void noteSeam(Holding holding, @Nullable CertifiedHeader before, QuorumProof after)
@@ -499,10 +531,11 @@ public final class RecoveryPlanner {
 
     /** @param approved the plans that a quorum has signed already. One of them may be signed again after the roster has changed */
     public Outcome plan(Set<RecoveryPlan> approved) throws InvalidProofException {
-        holdings.values().forEach(this::closeGapsAtFloor);
+        holdings.values().forEach(this::closeGaps);
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
+        var beyondInFolders = new TreeSet<Integer>();
         var strayed = new TreeSet<Integer>();
         // These may yet supply the creation of a topic that seems lost. The governance log comes first.
         var withMoreGovernance = new TreeSet<Integer>();
@@ -524,7 +557,10 @@ public final class RecoveryPlanner {
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
                 Leaf claimed = highestIn(holding, all, best).leaf;
-                if (claimed.outranks(base)) {
+                proven = higher(proven, claimed);
+                if (claimed.outranks(base) && !holding.isReported) {
+                    beyondInFolders.add(holding.member);
+                } else if (claimed.outranks(base)) {
                     unsupplied.add(holding.member);
                     if (partition == log) {
                         withMoreGovernance.add(holding.member);
@@ -532,7 +568,6 @@ public final class RecoveryPlanner {
                         // No supply of its own can save it, so it can sign only with a report from an empty folder.
                         strayed.add(holding.member);
                     }
-                    proven = higher(proven, claimed);
                 }
             }
             check(
@@ -571,7 +606,16 @@ public final class RecoveryPlanner {
         }
         strayed.addAll(strayedFrom(kept));
         return new Outcome(
-                plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), line.unsettled(), line.unknown());
+                plan,
+                kept,
+                losses,
+                unsupplied,
+                strayed,
+                unprovenBeyond(kept, true),
+                beyondInFolders,
+                unprovenBeyond(kept, false),
+                line.unsettled(),
+                line.unknown());
     }
 
     /** A branch that an earlier recovery gave up ranks below the base. If that did without its holder, no plan has shown the loss yet. */
@@ -587,10 +631,18 @@ public final class RecoveryPlanner {
         losses.sort(Comparator.comparingInt(RecoveryPlan.Loss::partition));
     }
 
-    private void closeGapsAtFloor(List<Holding> all) {
+    /** A lock may follow the floor, or once the supplies are joined, what any member has supplied. */
+    private void closeGaps(List<Holding> all) {
         CertifiedHeader floor = floorOf(all);
-        if (floor != null) {
-            all.forEach(holding -> holding.closeGapAt(floor));
+        for (Holding holding : all) {
+            if (floor != null) {
+                holding.closeGapAt(floor, new Way(), undisputed());
+            }
+            for (Holding other : all) {
+                if (isJoined && other.supplied != null) {
+                    holding.closeGapAt(other.supplied, other.way, undisputed());
+                }
+            }
         }
     }
 
@@ -691,7 +743,8 @@ public final class RecoveryPlanner {
         }
         Leaf least = floor.certificate().leaf();
         List<String> holders = all.stream()
-                .filter(holding -> holding.claim.head() != null
+                .filter(holding -> holding.isReported
+                        && holding.claim.head() != null
                         && !least.outranks(holding.claim.head().certificate().leaf()))
                 .map(holding -> roster.memberName(holding.member))
                 .toList();
@@ -771,6 +824,7 @@ public final class RecoveryPlanner {
             for (Holding other : partition.getValue()) {
                 CertifiedHeader head = other.claim.head();
                 if (head == null
+                        || !other.isReported
                         || head.recovery() >= LeaderSchedule.recoveryOf(base.view())
                         || kept.givesUp(head.certificate().leaf())) {
                     continue;
@@ -802,6 +856,7 @@ public final class RecoveryPlanner {
             for (Holding holding : all) {
                 CertifiedHeader head = holding.claim.head();
                 if (head != null
+                        && holding.isReported
                         && kept.givesUp(head.certificate().leaf())
                         && !head.certificate().leaf().outranks(base.view(), base.height())) {
                     strayed.add(holding.member);
@@ -812,7 +867,7 @@ public final class RecoveryPlanner {
     }
 
     /** Such a claim may be true, so the plan does without it only if its member is named. */
-    private Set<Integer> unprovenBeyond(RecoveryBases kept) {
+    private Set<Integer> unprovenBeyond(RecoveryBases kept, boolean isReported) {
         var unproven = new TreeSet<Integer>();
         holdings.forEach((partition, all) -> {
             RecoveryBases.Base base = kept.of(partition);
@@ -820,8 +875,10 @@ public final class RecoveryPlanner {
                 CertifiedHeader head = holding.claim.head() == null ? holding.stated.head() : null;
                 LockChain lock =
                         holding.claim.lock() == null && holding.beyondAGap == null ? holding.stated.lock() : null;
-                if ((head != null && kept.givesUp(head.certificate().leaf()))
-                        || (lock != null && lock.proof().leaf().outranks(base.view(), base.height()))) {
+                boolean isBeyond =
+                        (head != null && kept.givesUp(head.certificate().leaf()))
+                                || (lock != null && lock.proof().leaf().outranks(base.view(), base.height()));
+                if (isBeyond && holding.isReported == isReported) {
                     unproven.add(holding.member);
                 }
             }

@@ -86,9 +86,13 @@ public final class StoppedReplica {
                 .toList();
     }
 
-    /** The node's cold history holds batches up to this certificate, beyond a gap at the end of its log. Only {@link Spares} have those. */
-    public void addStranded(QuorumProof end) {
-        coldEnds.merge(end.leaf().partition(), end.leaf().height(), Math::max);
+    /**
+     * The node's cold history holds batches up to this certificate, beyond a gap at the end of its log. Only {@link Spares} have those.
+     *
+     * @param isReachable true if the node, once it runs, can take its log up there. Only then does its report count as past the gap
+     */
+    public void addStranded(QuorumProof end, boolean isReachable) {
+        coldEnds.merge(end.leaf().partition(), isReachable ? end.leaf().height() : 0, Math::max);
         strand(end);
     }
 
@@ -157,19 +161,15 @@ public final class StoppedReplica {
         long reportCounter = isRepeated
                 ? status.reportCounter()
                 : Math.max(counter + 1, Statement.Progress.counterAt(keyNumber, wallMillis));
-        var claims = new TreeMap<Integer, NodeReport.Claim>();
-        foundLocks.forEach((partition, lock) -> claims.put(partition, new NodeReport.Claim(partition, null, lock)));
-        partitions.stream()
-                .filter(stored -> stored.lock() != null)
-                .forEach(stored -> claims.put(stored.partition(), claimOf(stored)));
+        List<NodeReport.Claim> claims = claims();
         var unreadable = new TreeMap<>(stranded);
         partitions.stream()
                 .filter(stored -> damage.containsKey(stored.partition()))
                 .flatMap(stored -> Stream.ofNullable(stored.lock()))
                 .forEach(lock -> unreadable.putIfAbsent(lock.leaf().partition(), lock));
-        PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
+        PlacementProof lastPlaced = lastPlaced();
         List<HeightSpan> holes = history.holes(coldEnds).values().stream()
-                .flatMap(ofOne -> ScarceHistory.fewOf(ofOne).stream())
+                .flatMap(ofOne -> NodeReport.fewOf(ofOne).stream())
                 .toList();
         journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
@@ -177,12 +177,10 @@ public final class StoppedReplica {
                         seat.member(),
                         number,
                         reportCounter,
-                        List.copyOf(claims.values()),
+                        claims,
                         status.enacted(),
                         lastPlaced,
-                        seat.ordersGovernance()
-                                ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
-                                : 0,
+                        children(),
                         List.copyOf(unreadable.values()),
                         holes,
                         status.approved(),
@@ -190,7 +188,26 @@ public final class StoppedReplica {
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
-    private @Nullable PlacementProof lastPlaced() {
+    /** How far each log has come, with its lock. A folder states the same whether it reports or is supplied (P1). */
+    public List<NodeReport.Claim> claims() {
+        var claims = new TreeMap<Integer, NodeReport.Claim>();
+        foundLocks.forEach((partition, lock) -> claims.put(partition, new NodeReport.Claim(partition, null, lock)));
+        partitions.stream()
+                .filter(stored -> stored.lock() != null)
+                .forEach(stored -> claims.put(stored.partition(), claimOf(stored)));
+        return List.copyOf(claims.values());
+    }
+
+    /** In group 0, how many groups follow it directly. */
+    public int children() {
+        return seat.ordersGovernance() ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance)) : 0;
+    }
+
+    /** In group 0, the last placement that its governance log states. */
+    public @Nullable PlacementProof lastPlaced() {
+        if (!seat.ordersGovernance()) {
+            return null;
+        }
         try {
             return Placements.proveLast(
                             seat.roster(), governance, height -> read(Catalog.GOVERNANCE_PARTITION, height - 1))
@@ -280,9 +297,7 @@ public final class StoppedReplica {
 
     /** The same, but it goes on behind any damage that other members' batches bridge. */
     public void supply(RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
-        // Only this folder's governance log tells which of its topics an earlier recovery lost. A plan would keep
-        // their batches where nobody could read or rescue them.
-        Set<Integer> lost = Placements.partitionsPlaced(seat.roster(), governance, reports::hasLostGovernanceAt);
+        Set<Integer> lost = ofLostTopics(reports);
         for (RecoveredPartition stored : partitions) {
             if (lost.contains(stored.partition())) {
                 continue;
@@ -308,6 +323,11 @@ public final class StoppedReplica {
                 }
             }
         });
+    }
+
+    /** Only this folder's governance log tells which topics an earlier recovery lost. Nobody could read or rescue them in a plan. */
+    public Set<Integer> ofLostTopics(RecoveryPlanner reports) {
+        return Placements.partitionsPlaced(seat.roster(), governance, reports::hasLostGovernanceAt);
     }
 
     /**

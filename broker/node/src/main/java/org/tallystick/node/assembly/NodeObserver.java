@@ -31,6 +31,11 @@ public interface NodeObserver {
     /** The places that wait for a good copy. It is told twice a second while there are any, and once when there are no more. */
     void onDamageWaiting(List<Height> places);
 
+    /** The same, if all of them are whole, and wait only because a recovery has given up their certificates. */
+    default void onCertificatesWaiting(List<Height> places) {
+        onDamageWaiting(places);
+    }
+
     /** Good copies from a peer have replaced damaged batches. */
     default void onRepaired() {}
 

@@ -165,7 +165,9 @@ public final class Scrubber implements RepairFetcher.Damaged {
 
     private void noteDamage() {
         List<Height> waiting = store.damage();
-        if (!waiting.isEmpty() || damageWaiting > 0) {
+        if (!waiting.isEmpty() && waiting.stream().allMatch(store::lacksOnlyACertificate)) {
+            observer.onCertificatesWaiting(waiting);
+        } else if (!waiting.isEmpty() || damageWaiting > 0) {
             observer.onDamageWaiting(waiting);
         }
         damageWaiting = waiting.size();

@@ -2,7 +2,6 @@ package org.tallystick.node.recovery;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
@@ -152,6 +152,20 @@ public final class NodeRecovery {
         return new Supply(config, folder, node, notes).write(receipts, backups);
     }
 
+    private void addSuppliedLocks(RecoveryImport.Pass pass, Collection<String> problems) throws IOException {
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            Optional<UnreportedFacts> facts = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).unreported();
+            try {
+                for (NodeReport.Claim claim : facts.map(UnreportedFacts::claims).orElse(List.of())) {
+                    pass.addLock(claim);
+                }
+            } catch (InvalidProofException e) {
+                problems.add(folder.file(member, RecoveryFolder.Kind.BATCHES).getFileName() + " is not valid: "
+                        + e.getMessage());
+            }
+        }
+    }
+
     public Enacted enact() throws IOException {
         SignedRecovery signed = folder.approved();
         node.dropWhatHasExpired();
@@ -162,17 +176,10 @@ public final class NodeRecovery {
                 new ReportMark(config).clearUpTo(plan.number(), notes);
             }
             RecoveryImport into = replica.enact(signed.approved(), signed.bases());
-            var supplies = new ArrayList<>(List.of(RecoveryFolder.Kind.BATCHES));
-            supplies.addAll(RecoveryFolder.Kind.ofGovernance());
             var problems = new LinkedHashSet<String>();
             for (RecoveryImport.Pass pass : into.passes()) {
-                for (RecoveryFolder.Kind kind : supplies) {
-                    for (int member : folder.membersWith(kind)) {
-                        new SupplyFile(folder, member, kind)
-                                .read(pass::addSupplied, _ -> {})
-                                .ifPresent(problems::add);
-                    }
-                }
+                problems.addAll(SupplyFile.offerRanges(folder, pass::addSupplied));
+                addSuppliedLocks(pass, problems);
                 for (int member : folder.membersWith(RecoveryFolder.Kind.REPORT)) {
                     folder.read(
                                     member,

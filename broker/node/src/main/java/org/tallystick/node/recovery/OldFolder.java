@@ -2,11 +2,13 @@ package org.tallystick.node.recovery;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -48,7 +50,7 @@ public record OldFolder(Path path, int number) {
             throw new ConfigException(
                     "Nothing was done, because " + data + " cannot be renamed to " + old + " (" + e
                             + "). Move all that it holds to another folder, and name that with --from when you supply and rescue."
-                            + " Report and supply with --without-cold if it holds a branch that was given up.",
+                            + " Report with --without-cold if it holds a branch that was given up.",
                     e);
         }
         try (var parent = FileChannel.open(old.resolveSibling("."))) {
@@ -57,8 +59,8 @@ public record OldFolder(Path path, int number) {
         return new OldFolder(old, number);
     }
 
-    /** Those that were set aside, and then these. */
-    static List<OldFolder> allOf(NodeConfig config, List<Path> backups) throws IOException {
+    /** Those that were set aside, and then these. A backup of several groups may lack this one. */
+    static List<OldFolder> allOf(NodeConfig config, List<Path> backups, Consumer<String> notes) throws IOException {
         Path data = dataFolderOf(config);
         var name = Pattern.compile(Pattern.quote(data.getFileName() + INFIX) + "([0-9]{1,4})(-[0-9]+)?");
         var found = new ArrayList<OldFolder>();
@@ -75,7 +77,10 @@ public record OldFolder(Path path, int number) {
         for (Path backup : backups) {
             Path ofTheGroup = backup.resolve("group-" + config.seat().groupId());
             Path own = Files.isDirectory(ofTheGroup) ? ofTheGroup : backup;
-            if (!Files.exists(own.resolve(FolderStamp.FILE))) {
+            if (own.equals(backup) && hasGroups(backup) && !Files.exists(backup.resolve(FolderStamp.FILE))) {
+                notes.accept(backup + " has no folder of group " + config.seat().groupId() + ".");
+                continue;
+            } else if (!Files.exists(own.resolve(FolderStamp.FILE))) {
                 throw new ConfigException("Nothing was done, because " + own + " is not a node's data folder.");
             }
             Path real = own.toRealPath();
@@ -85,6 +90,15 @@ public record OldFolder(Path path, int number) {
             }
         }
         return found;
+    }
+
+    private static boolean hasGroups(Path backup) throws IOException {
+        if (!Files.isDirectory(backup)) {
+            return false;
+        }
+        try (DirectoryStream<Path> groups = Files.newDirectoryStream(backup, "group-[0-9]*")) {
+            return groups.iterator().hasNext();
+        }
     }
 
     /** What a finished recovery has lost of it was shown and rescued then, and must not be sent a third time (P4). */

@@ -13,14 +13,15 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ScarceHistory;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.consensus.recovery.ScarceHistory;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.BatchHeader;
@@ -46,13 +47,18 @@ public final class RecoveryReview {
     private final List<String> copiesNotCounted = new ArrayList<>();
     private final Map<Integer, String> badSupplies = new TreeMap<>();
 
-    /** The members whose supplies are just as their nodes signed them, and those of them that damage has cut short. */
+    /** The members whose supplies are just as their nodes signed them, and those of them that can supply no more of what the plan lacks. */
     private final Set<Integer> suppliers = new TreeSet<>();
 
     private final Set<Integer> damaged = new TreeSet<>();
 
     /** The reports that may be from empty folders, by member, until a supply is found that was made for them. */
     private final Map<Integer, Digest> owingASupply = new TreeMap<>();
+
+    private final Map<Integer, UnreportedFacts> unreported = new TreeMap<>();
+
+    /** By group, the members whose copies of the governance log are from folders that were neither restored nor emptied. */
+    private final Map<Integer, Set<Integer>> remembering = new TreeMap<>();
 
     private final RecoveryPlanner planner;
     private final ReceiptWitnesses witnesses;
@@ -99,21 +105,32 @@ public final class RecoveryReview {
             planner.addApproved(enactedFrom(kept, own));
         }
         witnesses = new ReceiptWitnesses(planner);
+        var holes = new ScarceHistory.Finder();
+        var reports = new ArrayList<NodeReport>();
         Map<Integer, String> invalid = folder.addReportsTo(planner, report -> {
+            holes.add(report);
+            reports.add(report);
             if (OwedSupplies.isOwedFor(report)) {
                 owingASupply.put(report.member(), report.digest());
             }
         });
-        children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
         receipts.forEach((file, receipt) -> addReceipt(file, receipt, own.group()));
         addSupplies(own, then);
+        // One member's word is enough, since it only makes the authorities ask for those groups' copies.
+        children = Stream.concat(
+                        reports.stream().map(NodeReport::children),
+                        unreported.values().stream().map(UnreportedFacts::children))
+                .reduce(GroupTree.childrenOfRoot(roster.groups().size()), Math::max);
         addGovernanceCopies(own.number(), rosterWith);
+        if (own.group() == GroupTree.ROOT) {
+            planner.addNamedGovernance(OtherGroups.governanceNamedBeside(path, rosterWith));
+        }
         try {
-            outcome = planner.plan(folder.plansOfAQuorum().keySet());
+            outcome = outcomeOf(vouched);
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
         }
-        scarce = planner.scarceHistory();
+        scarce = holes.below(planner::floorHeight, then.group(own.group()));
         approved = vouched != null && outcome.plan().keepsTheSameAs(vouched.plan()) ? vouched.plan() : null;
         // Keys that are retired count for that one plan alone.
         if (vouched != null && then.epoch() < roster.epoch() && approved == null) {
@@ -130,7 +147,43 @@ public final class RecoveryReview {
                 .forEach(member -> shortcomings.putIfAbsent(member, "claims batches that only retired keys vouch for"));
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
         damaged.retainAll(outcome.unsupplied());
+        if (approved == null) {
+            List<Digest> hashes = plan().reporters().stream().map(RecoveryPlan.Reporter::report).toList();
+            unreported.forEach((member, facts) -> judge(member, facts, hashes));
+        }
         receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));
+    }
+
+    /** A plan from before level 5 followed each member's supply by itself, and must come out the same to be signed again. */
+    private RecoveryPlanner.Outcome outcomeOf(RecoveryFolder.@Nullable SignedPlan vouched)
+            throws IOException, InvalidProofException {
+        Set<RecoveryPlan> ofAQuorum = folder.plansOfAQuorum().keySet();
+        if (vouched != null) {
+            try {
+                RecoveryPlanner.Outcome unjoined = planner.plan(ofAQuorum);
+                if (unjoined.plan().keepsTheSameAs(vouched.plan())) {
+                    return unjoined;
+                }
+            } catch (InvalidProofException untilAllIsJoined) {
+                // The plan below is refused for the same reason, unless the joined batches remove it.
+            }
+        }
+        var _ = SupplyFile.offerRanges(folder, planner::join);
+        return planner.plan(ofAQuorum);
+    }
+
+    /** No report shows what such a folder holds, so the plan does without any of it only if its member is named (P1). */
+    private void judge(int member, UnreportedFacts facts, List<Digest> reports) {
+        if (outcome.beyondInFolders().contains(member) && !facts.reports().equals(reports)) {
+            shortcomings.putIfAbsent(member, "has supplied before the reports changed, and holds more");
+        } else if (facts.hasAnUnreadFolder() || outcome.unprovenInFolders().contains(member)) {
+            String problem = facts.hasAnUnreadFolder()
+                    ? "has an old folder that it could not read"
+                    : "has an old folder with batches that only retired keys vouch for";
+            if (shortcomings.putIfAbsent(member, problem) == null) {
+                damaged.add(member);
+            }
+        }
     }
 
     private RecoveryBases enactedFrom(Path kept, NodeReport own) throws IOException {
@@ -188,9 +241,9 @@ public final class RecoveryReview {
 
     private void addSupplies(NodeReport own, Roster then) throws IOException {
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-            new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
-                    .lastRecovery()
-                    .ifPresent(planner::addEarlier);
+            var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
+            file.lastRecoveries().forEach(planner::addEarlier);
+            addUnreported(member, file, own, then);
         }
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
@@ -207,6 +260,28 @@ public final class RecoveryReview {
                     badSupplies.put(member, " (its history is damaged)");
                 }
             }
+        }
+    }
+
+    /** Like a report, they count only as the member's node has signed them, since a false lock is laid at its door. */
+    private void addUnreported(int member, SupplyFile file, NodeReport own, Roster then) throws IOException {
+        UnreportedFacts facts = file.unreported().orElse(null);
+        if (facts == null
+                || !planner.hasReportOf(member)
+                || file.read(_ -> {}, _ -> {}).isPresent()
+                || !file.isSignedFor(own.number(), then, own.group())) {
+            return;
+        }
+        unreported.put(member, facts);
+        try {
+            for (NodeReport.Claim claim : facts.claims()) {
+                planner.addUnreported(member, claim);
+            }
+            for (PlacementProof placement : facts.placements()) {
+                planner.addPlacement(placement);
+            }
+        } catch (InvalidProofException e) {
+            shortcomings.put(member, "has a supply that is not valid: " + e.getMessage());
         }
     }
 
@@ -238,6 +313,10 @@ public final class RecoveryReview {
                     governanceCopies
                             .computeIfAbsent(group, _ -> new TreeMap<>())
                             .put(member, copy.lastHeight());
+                    if (copy.lastHeight() > 0
+                            && !copy.unreported().orElse(UnreportedFacts.NONE).hasForgotten()) {
+                        remembering.computeIfAbsent(group, _ -> new TreeSet<>()).add(member);
+                    }
                 } else {
                     copiesNotCounted.add(
                             folder.file(member, kind).getFileName() + " does not count, because " + objection);
@@ -363,6 +442,20 @@ public final class RecoveryReview {
     /** By member, the heights of the whole and signed copies of the governance log from that child of group 0. */
     public Map<Integer, Long> governanceCopiesFrom(int group) {
         return Collections.unmodifiableMap(governanceCopies.getOrDefault(group, Map.of()));
+    }
+
+    /**
+     * The reporters whose copies from that child of group 0 are still needed. Of f + 1 nodes that remember one is honest. With fewer, any
+     * member's folder may be the only one that holds a decision (P1).
+     */
+    public List<Integer> owingACopyFrom(int group) {
+        return remembering.getOrDefault(group, Set.of()).size()
+                        > roster.group(0).maxFaulty()
+                ? List.of()
+                : plan().reporters().stream()
+                        .map(RecoveryPlan.Reporter::member)
+                        .filter(member -> !governanceCopiesFrom(group).containsKey(member))
+                        .toList();
     }
 
     /** What is wrong with each of the other copies. */

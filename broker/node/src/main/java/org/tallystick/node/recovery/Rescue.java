@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
@@ -85,12 +88,13 @@ public final class Rescue {
     }
 
     /**
-     * It changes nothing in any data folder.
+     * It changes nothing in any data folder. Returns the folders that could not be read, which hold up no other.
      *
      * @param backups data folders to read beside the node's own and its {@link OldFolder}s
      */
-    public void writeTo(Sink sink, List<Path> backups) throws IOException {
-        List<OldFolder> folders = OldFolder.allOf(config, backups);
+    public List<Path> writeTo(Sink sink, List<Path> backups) throws IOException {
+        var unread = new ArrayList<Path>();
+        List<OldFolder> folders = OldFolder.allOf(config, backups, notes);
         folders.sort(Comparator.comparingInt(OldFolder::number).reversed());
         if (folders.isEmpty() || Files.exists(config.dataFolder())) {
             folders.addFirst(new OldFolder(config.dataFolder(), Integer.MAX_VALUE));
@@ -105,18 +109,23 @@ public final class Rescue {
                                 disks.stream().map(disk -> disk.state.recovery().enacted()))
                         .map(RecoveryBases::number)
                         .noneMatch(enacted -> enacted < bases.number() && old.isDoneWith(enacted))) {
-                    opened.add(new ReadOnlyStore(old.path(), roster, Files.createTempDirectory(scratch, ""), notes));
-                    if (opened.getLast().seat().groupId() != config.seat().groupId()) {
-                        // The plan keeps nothing of another group's partitions, so all of them would pass for lost.
-                        throw new ConfigException(
-                                "Nothing was done, because " + old.path() + " is of another group than this node.");
+                    try {
+                        opened.add(
+                                new ReadOnlyStore(old.path(), roster, Files.createTempDirectory(scratch, ""), notes));
+                        disks.add(diskOf(opened.getLast(), old.path()));
+                    } catch (StorageException | DamagedHistoryException e) {
+                        notes.accept(old.path() + " cannot be read. " + StoppedNode.firstLineOf(e));
+                        unread.add(old.path());
                     }
-                    disks.add(new Disk(opened.getLast().history()));
                 } else {
                     notes.accept(old.whyItIsLeftOut());
                 }
             }
+            if (disks.isEmpty() && cold == null && !unread.isEmpty()) {
+                throw new ConfigException("Nothing was written, because no data folder can be read.");
+            }
             write(disks, cold == null ? null : cold.givenUpBy(config.seat()), sink);
+            return unread;
         } catch (StorageException | DamagedHistoryException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } finally {
@@ -125,6 +134,14 @@ public final class Rescue {
             }
             Folders.delete(scratch);
         }
+    }
+
+    private Disk diskOf(ReadOnlyStore store, Path folder) throws IOException {
+        if (store.seat().groupId() != config.seat().groupId()) {
+            // The plan keeps nothing of another group's partitions, so all of them would pass for lost.
+            throw new ConfigException("Nothing was done, because " + folder + " is of another group than this node.");
+        }
+        return new Disk(store.history());
     }
 
     /** By the governance log that reaches furthest before the loss, which may still have a lost topic. For the sink, once {@link #writeTo} has begun. */
@@ -189,11 +206,15 @@ public final class Rescue {
             partitions.addAll(disk.setAside.keySet());
         }
         known.add(cold == null ? RecoveryBases.NONE : cold.enacted());
-        var kept = new KeptHeights(bases, known);
+        var keptHeights = new KeptHeights(bases, known);
+        Set<Integer> uncreated = losingTheirCreation(disks);
         partitions.addAll(cold == null ? List.of() : cold.partitions());
         partitions.remove(Catalog.GOVERNANCE_PARTITION);
         for (int partition : partitions) {
             var lost = new LostMessages(roster);
+            KeptHeights kept = uncreated.contains(partition)
+                    ? new KeptHeights(new RecoveryBases(bases.number(), List.of()), known)
+                    : keptHeights;
             for (Disk disk : disks) {
                 disk.addTo(lost, partition, kept);
             }
@@ -213,6 +234,20 @@ public final class Rescue {
         if (cold != null) {
             cold.noteRescue();
         }
+    }
+
+    /** This group's plan may keep the batches of a topic whose creation group 0's plan loses. Nobody could read them. */
+    private Set<Integer> losingTheirCreation(List<Disk> disks) throws IOException {
+        RecoveryBases ofRoot = config.seat().ordersGovernance()
+                ? null
+                : OtherGroups.keptByGroupZeroBeside(files.path(), roster).orElse(null);
+        var partitions = new HashSet<Integer>();
+        if (ofRoot != null) {
+            long kept = ofRoot.of(Catalog.GOVERNANCE_PARTITION).height();
+            disks.forEach(disk -> partitions.addAll(Placements.partitionsPlaced(
+                    roster, disk.state.governance(), (height, since) -> height > kept && since < ofRoot.number())));
+        }
+        return partitions;
     }
 
     /** Batches that have no certificate here, lowest first. Another node may have had one. */

@@ -56,13 +56,17 @@ final class StoppedNode {
         this.notes = notes;
     }
 
-    private boolean hasCold() {
+    boolean hasCold() {
         return usesCold && config.cold() != null;
     }
 
     /** @param hasCold true if cold history has just been added to the folder */
     <T> T onReplica(boolean hasCold, Step<T> step) throws IOException {
-        return onDataFolder((store, cold) -> {
+        return onDataFolder(asReplica(hasCold, step));
+    }
+
+    <T> FolderStep<T> asReplica(boolean hasCold, Step<T> step) {
+        return (store, cold) -> {
             RecoveredState state = store.recovered();
             var replica = new StoppedReplica(seat, state, journalOf(store), store);
             if (!hasCold || cold == null) {
@@ -72,7 +76,7 @@ final class StoppedNode {
                     cold.updateOf(store, journalOf(store), seat, notes).stranded();
             stranded.addTo(replica);
             return step.takeOn(replica, store, state, stranded);
-        });
+        };
     }
 
     /** Returns false if there is none to be read. A folder that is neither restored nor empty holds all that its store does. */

@@ -29,24 +29,45 @@ import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 import org.tallystick.storage.FolderCopy;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.StorageException;
 
-/** One run of {@code tally recover supply}. It reads the node's data folder and its {@link OldFolder}s, and changes none of the latter. */
+/** One run of {@code tally recover supply}. It reads the node's data folder, its cold history and its {@link OldFolder}s, and changes none of the latter. */
 final class Supply {
     /** The age up to which a decision counts as new, and the 30 s by which two clocks may differ. */
     private static final long COPY_DELAY_MILLIS = 120_000;
 
-    /** @param copy null for the node's own folder */
-    private record Source(Path path, @Nullable FolderCopy copy, JournalRecord.RecoveryStatus status, boolean isEmpty) {}
+    /** The node's own folder and its cold history count too, and each may be read again with a new index. */
+    private static final int MAX_OLD_FOLDERS = RecoveryPlanner.MAX_FOLDERS / 2 - 2;
+
+    /**
+     * @param copy null for the node's own folder
+     * @param hasCold true if cold history has just been added to it
+     * @param branch the last recovery that its logs are known to follow
+     */
+    private record Source(
+            Path path,
+            @Nullable FolderCopy copy,
+            JournalRecord.RecoveryStatus status,
+            boolean isEmpty,
+            boolean hasCold,
+            int branch) {}
+
+    private interface Reader {
+        /** Returns false if it met damage. */
+        boolean add(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException;
+    }
 
     /** Logs from before and after a recovery may hold different batches at one height. */
     private record Branch(int partition, int recovery) {}
@@ -92,16 +113,16 @@ final class Supply {
 
     /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
     long write(Collection<ShownReceipt> receipts, List<Path> backups) throws IOException {
-        if (kind().equals(RecoveryFolder.Kind.BATCHES)) {
-            List<OldFolder> oldFolders = OldFolder.allOf(config, backups);
-            writeBatches(receipts, oldFolders);
-            // What one folder has given can bridge the damage in another.
-            for (long bytes = 0; !damage.isEmpty() && !oldFolders.isEmpty() && Files.size(file()) > bytes; ) {
-                bytes = Files.size(file());
-                writeBatches(receipts, oldFolders);
-            }
-        } else {
-            writeGovernance();
+        List<OldFolder> oldFolders = OldFolder.allOf(config, backups, notes);
+        if (oldFolders.size() > MAX_OLD_FOLDERS) {
+            throw new ConfigException("Nothing was done, because one member can supply " + MAX_OLD_FOLDERS
+                    + " old folders at most. Leave out backups of which you have newer ones.");
+        }
+        writeOnce(receipts, oldFolders);
+        // What one folder has given can bridge the damage in another.
+        for (long bytes = 0; !damage.isEmpty() && !oldFolders.isEmpty() && Files.size(file()) > bytes; ) {
+            bytes = Files.size(file());
+            writeOnce(receipts, oldFolders);
         }
         anew.ownRequests().stream()
                 .map(request -> request.batch().header())
@@ -124,24 +145,14 @@ final class Supply {
         return damage.isEmpty() && !isAFolderUnread;
     }
 
-    private void writeGovernance() throws IOException {
-        boolean hasCold = node.onDataFolder((store, cold) -> {
-            putBack(store);
-            return node.addColdHistory(store, cold, store.recovered(), this::suppliedAfter);
-        });
-        var _ = node.onReplica(hasCold, (replica, store, _, _) -> {
-            new SetAsideHistory(store, seat, folder).addTo(replica);
-            waitUntilLostDecisionsAreOld();
-            return writeFile(folder.statedReportOf(seat.member()).orElseThrow().number(), parts -> {
-                replica.supplyGovernance(parts::add);
-                damage.putAll(replica.damage());
-            });
-        });
-    }
-
-    private void writeBatches(Collection<ShownReceipt> receipts, List<OldFolder> oldFolders) throws IOException {
+    private void writeOnce(Collection<ShownReceipt> receipts, List<OldFolder> oldFolders) throws IOException {
         try {
-            writeFromAllSources(receipts, oldFolders);
+            Source own = node.onDataFolder((store, _) -> prepare(config.dataFolder(), null, store, false));
+            if (kind().equals(RecoveryFolder.Kind.BATCHES)) {
+                writeBatches(own, receipts, oldFolders);
+            } else {
+                writeGovernance(own, oldFolders);
+            }
         } finally {
             while (!copies.isEmpty()) {
                 copies.removeLast().close();
@@ -152,8 +163,36 @@ final class Supply {
         }
     }
 
-    private void writeFromAllSources(Collection<ShownReceipt> receipts, List<OldFolder> oldFolders) throws IOException {
-        Source own = node.onDataFolder((store, _) -> prepare(config.dataFolder(), null, store));
+    private void writeGovernance(Source own, List<OldFolder> oldFolders) throws IOException {
+        int number = folder.statedReportOf(seat.member()).orElseThrow().number();
+        var facts = new UnreportedFacts.Collector(List.of());
+        // An empty copy shows by itself that its node has forgotten.
+        boolean isRestored = !own.isEmpty
+                && node.onDataFolder((store, _) ->
+                        store.recovered().hasAmnesia() || !new RollbackMark(config, _ -> {}).showsTheLatest(store));
+        List<Source> sources = sourcesBeside(own, oldFolders, LeaderSchedule.MAX_RECOVERY + 1);
+        waitUntilLostDecisionsAreOld();
+        var _ = writeFile(number, facts, parts -> {
+            for (Source source : sources) {
+                add(source, (replica, store, _) -> {
+                    new SetAsideHistory(store, seat, folder).addTo(replica);
+                    replica.supplyGovernance(parts::add);
+                    count(replica.damage(), store, List.of(), source.branch);
+                    if (isRestored || (own.isEmpty && store.height(Catalog.GOVERNANCE_PARTITION) > 0)) {
+                        facts.noteForgetting();
+                    }
+                    return replica.damage().isEmpty();
+                });
+            }
+            // All groups further down share one file, and the one that supplied before may have had more of the log.
+            if (seat.groupId() > GroupTree.MAX_CHILDREN) {
+                var _ = new SupplyFile(folder, seat.member(), kind()).read(parts::add, _ -> {});
+            }
+        });
+    }
+
+    private void writeBatches(Source own, Collection<ShownReceipt> receipts, List<OldFolder> oldFolders)
+            throws IOException {
         int number = numberToSupplyFor(own.status);
         var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), number);
         var reports = new ArrayList<NodeReport>();
@@ -168,38 +207,31 @@ final class Supply {
             new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).addRequestsAndVotesTo(anew, seat.size());
         }
         List<Source> sources = sourcesBeside(own, oldFolders, number);
-        // The store may hold the lost branch for which a folder was set aside, and that folder has all else of it.
-        boolean takesCold =
-                !own.isEmpty || sources.stream().noneMatch(source -> !source.isEmpty && isSetAside(source, oldFolders));
-        boolean hasCold = takesCold
-                && node.onDataFolder(
-                        (store, cold) -> node.addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
+        var facts = new UnreportedFacts.Collector(reports);
+        reports.stream().filter(report -> report.member() == seat.member()).forEach(facts::leaveOut);
         Optional<Digest> report = folder.statedReportOf(seat.member())
                 .filter(_ -> reports.stream().anyMatch(OwedSupplies::showsFourthLevel))
                 .map(NodeReport::digest);
-        var _ = writeFile(number, parts -> {
+        var _ = writeFile(number, facts, parts -> {
             sources.stream()
                     .flatMap(source -> Stream.ofNullable(source.status.signed()))
-                    .findFirst()
-                    .ifPresent(parts::addLastRecovery);
+                    .forEach(parts::addLastRecovery);
             report.ifPresent(parts::addReport);
             for (Source source : sources) {
-                add(source, hasCold, new Reading(planner, receipts, parts));
+                add(source, new Reading(planner, receipts, parts, facts));
             }
         });
     }
 
-    private static boolean isSetAside(Source source, List<OldFolder> oldFolders) {
-        return oldFolders.stream().anyMatch(old -> old.path().equals(source.path) && old.number() < Integer.MAX_VALUE);
-    }
-
     /** The planner follows a member's first branch, so those of later recoveries come first. */
     private List<Source> sourcesBeside(Source own, List<OldFolder> oldFolders, int number) throws IOException {
-        var sources = new ArrayList<>(List.of(own));
+        var sources = new ArrayList<>(withColdHistory(own));
         for (OldFolder old : oldFolders.stream()
                 .sorted(Comparator.comparingInt(OldFolder::number).reversed())
                 .toList()) {
-            if (sources.stream()
+            if (!kind().equals(RecoveryFolder.Kind.BATCHES) && isOfGroupZero(old)) {
+                notes.accept(old.path() + " is of group 0, and so is no part of this copy.");
+            } else if (sources.stream()
                     .map(Supply::enactedIn)
                     .noneMatch(enacted -> enacted < number && old.isDoneWith(enacted))) {
                 notes.accept("Reading " + old.path() + " too.");
@@ -210,8 +242,46 @@ final class Supply {
                 notes.accept(old.whyItIsLeftOut());
             }
         }
-        sources.sort(Comparator.comparingInt(Supply::enactedIn).reversed());
+        sources.sort(Comparator.comparingInt(Source::branch).reversed());
         return sources;
+    }
+
+    /** One command supplies for group 0 and writes the other groups' copies, with the same backups. */
+    private boolean isOfGroupZero(OldFolder old) throws IOException {
+        try (var copy = new FolderCopy(old.path(), newScratch(), false)) {
+            return copy.group() == GroupTree.ROOT;
+        } catch (StorageException namedWhenItIsRead) {
+            return false;
+        }
+    }
+
+    /**
+     * A folder that its report has left empty stays so. The store may hold the very branch for which its last one was moved away, and the
+     * node could then not enact. So a copy takes cold history in its place.
+     */
+    private List<Source> withColdHistory(Source own) throws IOException {
+        if (!node.hasCold()) {
+            return List.of(own);
+        }
+        FolderCopy copy = own.isEmpty ? copyOf(own.path, true) : null;
+        boolean hasCold =
+                on(copy, (store, cold) -> node.addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
+        Source updated = on(copy, (store, _) -> prepare(own.path, copy, store, hasCold));
+        return copy == null ? List.of(updated) : List.of(own, updated);
+    }
+
+    private <T> T on(@Nullable FolderCopy copy, StoppedNode.FolderStep<T> step) throws IOException {
+        return copy == null ? node.onDataFolder(step) : node.onCopy(copy, step);
+    }
+
+    private FolderCopy copyOf(Path path, boolean keepsTheIndex) throws IOException {
+        copies.add(new FolderCopy(path, newScratch(), keepsTheIndex));
+        return copies.getLast();
+    }
+
+    private Path newScratch() throws IOException {
+        scratches.add(Files.createTempDirectory("tally-supply"));
+        return scratches.getLast();
     }
 
     private static int enactedIn(Source source) {
@@ -221,11 +291,8 @@ final class Supply {
     /** Empty if it cannot be opened. */
     private Optional<Source> prepareACopy(Path path, boolean keepsTheIndex) {
         try {
-            Path scratch = Files.createTempDirectory("tally-supply");
-            scratches.add(scratch);
-            var copy = new FolderCopy(path, scratch, keepsTheIndex);
-            copies.add(copy);
-            return Optional.of(node.onCopy(copy, (store, _) -> prepare(path, copy, store)));
+            FolderCopy copy = copyOf(path, keepsTheIndex);
+            return Optional.of(node.onCopy(copy, (store, _) -> prepare(path, copy, store, false)));
         } catch (StorageException | DamagedHistoryException e) {
             noteUnread(path, keepsTheIndex, e);
             return Optional.empty();
@@ -239,10 +306,19 @@ final class Supply {
                 + StoppedNode.firstLineOf(failure));
     }
 
-    private Source prepare(Path path, @Nullable FolderCopy copy, Store store) throws IOException {
+    private Source prepare(Path path, @Nullable FolderCopy copy, Store store, boolean hasCold) throws IOException {
         putBack(store);
         RecoveredState state = store.recovered();
-        return new Source(path, copy, state.recovery(), state.partitions().isEmpty());
+        int branch = kind().equals(RecoveryFolder.Kind.BATCHES)
+                ? state.recovery().enacted().number()
+                : state.partitions().stream()
+                        .filter(stored -> stored.partition() == Catalog.GOVERNANCE_PARTITION)
+                        .flatMap(stored -> Stream.ofNullable(stored.lock()))
+                        .mapToInt(lock ->
+                                (int) LeaderSchedule.recoveryOf(lock.leaf().view()))
+                        .findFirst()
+                        .orElse(0);
+        return new Source(path, copy, state.recovery(), state.partitions().isEmpty(), hasCold, branch);
     }
 
     private void putBack(Store store) throws IOException {
@@ -250,10 +326,9 @@ final class Supply {
     }
 
     /** Damage may lie in the index alone. But that may be all that locates the blocks of a damaged file, so only a copy gets a new one (P1). */
-    private void add(Source source, boolean hasCold, Reading reading) throws IOException {
-        boolean isSound = source.copy == null
-                ? node.onReplica(hasCold, (replica, store, _, inCold) -> reading.add(replica, store, inCold))
-                : addCopy(source, true, reading);
+    private void add(Source source, Reader reading) throws IOException {
+        boolean isSound =
+                source.copy == null ? node.onDataFolder(stepOf(source, reading)) : addCopy(source, true, reading);
         if (!isSound) {
             Optional<Source> rebuilt = prepareACopy(source.path, false);
             if (rebuilt.isPresent()) {
@@ -262,14 +337,13 @@ final class Supply {
         }
     }
 
-    private boolean addCopy(Source source, boolean hasItsIndex, Reading reading) throws IOException {
+    private StoppedNode.FolderStep<Boolean> stepOf(Source source, Reader reading) {
+        return node.asReplica(source.hasCold, (replica, store, _, inCold) -> reading.add(replica, store, inCold));
+    }
+
+    private boolean addCopy(Source source, boolean hasItsIndex, Reader reading) throws IOException {
         try {
-            return node.onCopy(
-                    Objects.requireNonNull(source.copy),
-                    (store, _) -> reading.add(
-                            new StoppedReplica(seat, store.recovered(), StoppedNode.journalOf(store), store),
-                            store,
-                            null));
+            return node.onCopy(Objects.requireNonNull(source.copy), stepOf(source, reading));
         } catch (StorageException | DamagedHistoryException e) {
             noteUnread(source.path, hasItsIndex, e);
             isAFolderUnread |= hasItsIndex;
@@ -277,19 +351,25 @@ final class Supply {
         }
     }
 
-    private final class Reading {
+    private final class Reading implements Reader {
         private final RecoveryPlanner planner;
         private final Collection<ShownReceipt> receipts;
         private final SupplyFile.Parts parts;
+        private final UnreportedFacts.Collector facts;
 
-        Reading(RecoveryPlanner planner, Collection<ShownReceipt> receipts, SupplyFile.Parts parts) {
+        Reading(
+                RecoveryPlanner planner,
+                Collection<ShownReceipt> receipts,
+                SupplyFile.Parts parts,
+                UnreportedFacts.Collector facts) {
+            this.facts = facts;
             this.planner = planner;
             this.receipts = receipts;
             this.parts = parts;
         }
 
-        /** Returns false if it met damage. */
-        boolean add(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException {
+        @Override
+        public boolean add(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
             RecoveryBases enacted = replica.status().enacted();
@@ -312,7 +392,10 @@ final class Supply {
             List<QuorumProof> ends = replica.unreportedEnds(planner);
             ends.forEach(parts::addEnd);
             count(replica.damage(), store, ends, enacted.number());
-            return replica.damage().isEmpty();
+            boolean isSound = replica.damage().isEmpty();
+            // It comes last, since damage below the floor, which this may meet, costs nothing.
+            facts.add(replica, replica.ofLostTopics(planner));
+            return isSound;
         }
     }
 
@@ -344,7 +427,7 @@ final class Supply {
         void addTo(SupplyFile.Parts parts) throws IOException;
     }
 
-    private Path writeFile(int number, Contents contents) throws IOException {
+    private Path writeFile(int number, UnreportedFacts.Collector facts, Contents contents) throws IOException {
         return new SupplyFile(folder, seat.member(), kind())
                 .write(seat.roster().exchange(), number, config.keys().signing(), parts -> {
                     try {
@@ -354,6 +437,7 @@ final class Supply {
                     }
                     anew.ownRequests().forEach(parts::addRequest);
                     anew.ownVotes().forEach(parts::addVote);
+                    parts.addUnreported(facts.finish(isAFolderUnread));
                     return isWhole();
                 });
     }

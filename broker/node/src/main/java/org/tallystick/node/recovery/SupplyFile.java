@@ -7,14 +7,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.recovery.Reattestation;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -28,15 +31,16 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 
 /**
- * What one node supplies: its last recovery, and from level 4 the hash of its member's report. For each data folder there follow its apps, ranges
- * of batches, those beyond a gap, which only other suppliers use, the headers that it holds at the heights of receipts, and the proofs in which its
- * logs end. Last come its requests and votes for new certificates, and its signature. Ranges and headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
- * have ranges alone.
+ * What one node supplies: its folders' last recoveries, and from level 4 the hash of its member's report. For each data folder there follow its
+ * apps, ranges of batches, those beyond a gap, which count once others close that, the headers that it holds at the heights of receipts, and the proofs
+ * in which its logs end. Last come its requests and votes for new certificates, its {@link UnreportedFacts}, and its signature. Ranges and headers prove
+ * themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3 have ranges alone.
  */
 final class SupplyFile {
     // A part's first byte. That of a range is 0 or 1.
@@ -49,6 +53,7 @@ final class SupplyFile {
     private static final int VOTE = 8;
     private static final int END = 9;
     private static final int REPORT = 10;
+    private static final int UNREPORTED = 11;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -123,6 +128,12 @@ final class SupplyFile {
             add(VOTE, vote);
         }
 
+        void addUnreported(UnreportedFacts facts) {
+            if (!facts.isEmpty()) {
+                add(UNREPORTED, facts);
+            }
+        }
+
         private void add(int firstByte, Encodable part) {
             addOnce(out -> out.u8(firstByte).put(part));
         }
@@ -136,9 +147,14 @@ final class SupplyFile {
         }
     }
 
-    /** The recovery that its node had last enacted, not yet verified. */
-    Optional<SignedRecovery> lastRecovery() throws IOException {
-        return partsOfKind(RECOVERY, SignedRecovery::read, 1).stream().findFirst();
+    /** The recoveries that its node's folders had last enacted, not yet verified. */
+    List<SignedRecovery> lastRecoveries() throws IOException {
+        return partsOfKind(RECOVERY, SignedRecovery::read, RecoveryPlanner.MAX_FOLDERS);
+    }
+
+    /** Not yet verified. */
+    Optional<UnreportedFacts> unreported() throws IOException {
+        return partsOfKind(UNREPORTED, UnreportedFacts::read, 1).stream().findFirst();
     }
 
     /** From level 4, the hash of the report for which it was made. It leaves out what only that report claims. */
@@ -180,7 +196,36 @@ final class SupplyFile {
         return read(ranges, _ -> {}, headers);
     }
 
-    /** The same, with the ranges beyond a gap. */
+    /**
+     * Offers the ranges of all files again and again, until none is of use, since one file may continue another that follows it. Returns
+     * what is wrong with the files.
+     */
+    static Set<String> offerRanges(RecoveryFolder folder, Taker taker) throws IOException {
+        var kinds = new ArrayList<>(List.of(RecoveryFolder.Kind.BATCHES));
+        kinds.addAll(RecoveryFolder.Kind.ofGovernance());
+        var problems = new LinkedHashSet<String>();
+        for (var hasGotFurther = new AtomicBoolean(true); hasGotFurther.getAndSet(false); ) {
+            RecoveryFolder.PartReader<SuppliedRange> offer = next -> {
+                if (taker.takes(next)) {
+                    hasGotFurther.set(true);
+                }
+            };
+            for (RecoveryFolder.Kind kind : kinds) {
+                for (int member : folder.membersWith(kind)) {
+                    new SupplyFile(folder, member, kind)
+                            .read(offer, offer, _ -> {})
+                            .ifPresent(problems::add);
+                }
+            }
+        }
+        return problems;
+    }
+
+    interface Taker {
+        boolean takes(SuppliedRange next) throws InvalidProofException;
+    }
+
+    /** Reads it with the ranges beyond a gap. */
     Optional<String> read(
             RecoveryFolder.PartReader<SuppliedRange> ranges,
             RecoveryFolder.PartReader<SuppliedRange> stranded,
@@ -197,10 +242,10 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else if (part[0] < RECOVERY || part[0] > REPORT) {
+            } else if (part[0] < RECOVERY || part[0] > UNREPORTED) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
-                lastHeight = next.range().last().height();
+                lastHeight = Math.max(lastHeight, next.range().last().height());
             }
         });
     }
@@ -215,7 +260,7 @@ final class SupplyFile {
         return ending != null && ending.isWhole;
     }
 
-    /** That of its last range. */
+    /** That of its highest range. */
     long lastHeight() {
         return lastHeight;
     }

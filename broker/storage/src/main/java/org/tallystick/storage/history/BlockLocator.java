@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class BlockLocator {
     /** From the height after which to fetch, to the last height known to be affected. */
     final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
             Comparator.comparingInt(Height::partition).thenComparingLong(Height::height));
+
+    /** Those of the partitions on that list in which nothing has been found but certificates that a recovery gave up. */
+    final Set<Integer> lackingOnlyCertificates = ConcurrentHashMap.newKeySet();
 
     /** The height was trimmed while it was being read. */
     static final class TrimmedException extends Exception {
@@ -95,7 +99,7 @@ public final class BlockLocator {
             // After a crash the index may still name a file that has gone.
             throw unreachable(partition, height, inCold.outage);
         } else if (cold != null && problem == null) {
-            problem = new IOException("neither the disk nor cold history has a good copy");
+            problem = whyColdHistoryLacks(partition, height);
         }
         long start = storeState.startHeight(partition);
         if (height <= start) {
@@ -104,10 +108,33 @@ public final class BlockLocator {
         long after = followsGoodData
                 ? height - 1
                 : failed != null ? failed.firstHeight() - 1 : beforeHole(partition, start, height);
+        if (!(problem instanceof GivenUpCertificateException)) {
+            lackingOnlyCertificates.remove(partition);
+        } else if (!isListed(partition)) {
+            lackingOnlyCertificates.add(partition);
+        }
         if (damage.size() < MAX_KNOWN_DAMAGE) {
             damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
         }
         throw damaged(partition, height, problem);
+    }
+
+    boolean isListed(int partition) {
+        Height next = damage.ceilingKey(new Height(partition, 0));
+        return next != null && next.partition() == partition;
+    }
+
+    private IOException whyColdHistoryLacks(int partition, long height) {
+        ColdTier tier = coldFor(partition);
+        try {
+            return tier != null
+                            && height > storeState.startHeight(partition)
+                            && tier.lacksOnlyACertificate(partition, height)
+                    ? new GivenUpCertificateException()
+                    : new IOException("neither the disk nor cold history has a good copy");
+        } catch (IOException e) {
+            throw unreachable(partition, height, e);
+        }
     }
 
     /**
@@ -223,6 +250,13 @@ public final class BlockLocator {
     }
 
     static DamagedHistoryException damaged(int partition, long height, @Nullable Exception cause) {
+        if (cause instanceof GivenUpCertificateException) {
+            return new DamagedHistoryException(
+                    "Partition " + partition + ": the stored batch at height " + height + " is whole, but "
+                            + cause.getMessage() + ". This node fetches a later one from other members, where"
+                            + " subscribers can read it too. Nothing needs to be done.",
+                    cause);
+        }
         return new DamagedHistoryException(
                 """
                 Partition %d: the stored batch at height %d, or one stored with it, is damaged (%s).

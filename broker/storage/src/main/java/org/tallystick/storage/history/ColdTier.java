@@ -12,6 +12,9 @@ public interface ColdTier {
     /** Uses a block of this node's log that holds the height. Empty if it has no good one. */
     <T> Optional<T> use(int partition, long height, BlockUse<T> use) throws IOException;
 
+    /** True if all that it has of a height which the log has kept is whole, but under certificates that a recovery has given up. */
+    boolean lacksOnlyACertificate(int partition, long height) throws IOException;
+
     /** The greatest height between these two at which one of its blocks is known to end, or else {@code above}. */
     long lastEndBetween(int partition, long above, long below) throws IOException;
 

@@ -78,7 +78,12 @@ public final class HistoryRepair {
                 }
             }
         });
+        blocks.lackingOnlyCertificates.removeIf(partition -> !blocks.isListed(partition));
         return List.copyOf(blocks.damage.keySet());
+    }
+
+    public boolean lacksOnlyACertificate(Height listed) {
+        return blocks.lackingOnlyCertificates.contains(listed.partition());
     }
 
     /** Returns those that were needed and are now stored. They share one file and its syncs. Of several in a partition, it takes one. */

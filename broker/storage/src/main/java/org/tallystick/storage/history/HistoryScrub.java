@@ -142,7 +142,8 @@ public final class HistoryScrub {
             return new Checked(height, 0);
         } catch (DamagedHistoryException e) {
             if (blocks.damage.size() > known) {
-                notes.accept("The scrub found damage. " + e.getMessage());
+                notes.accept(
+                        (GivenUpCertificateException.isCauseOf(e) ? "" : "The scrub found damage. ") + e.getMessage());
             }
             return new Checked(endOfDamage(partition, height), Limits.KIB);
         }

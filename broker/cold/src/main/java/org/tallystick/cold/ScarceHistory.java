@@ -1,4 +1,4 @@
-package org.tallystick.consensus.recovery;
+package org.tallystick.cold;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.tallystick.consensus.durable.HeightSpan;
+import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Group;
 
@@ -30,10 +31,10 @@ public record ScarceHistory(HeightSpan heights, Set<Integer> holders, Set<Intege
     }
 
     /** Gathers that from verified reports. */
-    static final class Finder {
+    public static final class Finder {
         private final Map<Integer, List<Log>> logs = new TreeMap<>();
 
-        void add(NodeReport report) {
+        public void add(NodeReport report) {
             var holes = new TreeMap<Integer, List<HeightSpan>>();
             report.holes()
                     .forEach(hole -> holes.computeIfAbsent(hole.partition(), _ -> new ArrayList<>())
@@ -53,10 +54,10 @@ public record ScarceHistory(HeightSpan heights, Set<Integer> holders, Set<Intege
                 }
             }
             heights.forEach((partition, height) -> logs.computeIfAbsent(partition, _ -> new ArrayList<>())
-                    .add(new Log(report.member(), height, fewOf(holes.getOrDefault(partition, List.of())))));
+                    .add(new Log(report.member(), height, NodeReport.fewOf(holes.getOrDefault(partition, List.of())))));
         }
 
-        List<ScarceHistory> below(IntToLongFunction floors, Group group) {
+        public List<ScarceHistory> below(IntToLongFunction floors, Group group) {
             var found = new ArrayList<ScarceHistory>();
             logs.forEach((partition, all) -> {
                 long floor = floors.applyAsLong(partition);
@@ -71,18 +72,6 @@ public record ScarceHistory(HeightSpan heights, Set<Integer> holders, Set<Intege
             });
             return found;
         }
-    }
-
-    /** One partition's holes, in order. Any beyond what a report may list are joined to the last that it does. */
-    static List<HeightSpan> fewOf(List<HeightSpan> holes) {
-        if (holes.size() <= NodeReport.MAX_HOLES_PER_PARTITION) {
-            return holes;
-        }
-        var few = new ArrayList<>(holes.subList(0, NodeReport.MAX_HOLES_PER_PARTITION));
-        HeightSpan last = few.removeLast();
-        few.add(new HeightSpan(
-                last.partition(), last.firstHeight(), holes.getLast().lastHeight()));
-        return few;
     }
 
     /** The heights after which any of these logs begins or ceases to be readable. */
