@@ -63,7 +63,7 @@ Read these first.
 | [proofs-that-outlast-their-keys](proofs-that-outlast-their-keys.md) | One hash in the governance log lets an archive be judged by the roster of that epoch. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
-| [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds |
+| [levels-that-run](levels-that-run.md) | No batch is begun below level 3, and a rule asks for its level by name. | Holds, with level 4 since [KN-46](bugs/bug-kn-46.md) |
 | [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 | [several-groups-in-a-node](several-groups-in-a-node.md) | One process hosts a member's groups, on shares of its threads and budgets. A quiet group is no cheaper. | Holds |

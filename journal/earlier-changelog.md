@@ -184,7 +184,7 @@ The release before it is commit fd4d0370, whose formats are level 1.
 
 - A node needs a heap of 6.8 GB, up from 6.4. A machine of 12 GiB still gives it that. If you set the heap yourself, raise it.
 - **The formats are now level 2, and the two releases cannot connect.** All members stop their nodes, install this release, and start them on the same data folders.
-  The exchange then goes to level 2 by itself. Gateways need this release too, and Java apps its library. There is no way back. [deploy.md](../docs/guides/deploy.md#from-level-1-or-2) has the steps.
+  The exchange then goes to level 2 by itself. Gateways need this release too, and Java apps its library. There is no way back. [deploy.md](../docs/guides/deploy.md#from-level-3-or-earlier) has the steps.
 - **A node notices that its data folder has been restored**, by a [mark](../docs/guides/recovery.md) beside that folder, the file `*.count`. A group whose folders were all restored now halts until it is recovered.
   Leave the mark out of backups, and move it with a healthy folder. If you snapshot the whole volume, or the node cannot write beside its folder, set `markFolder` to a folder on another volume.
   Take new backups after the upgrade, because an older one is not noticed on a machine that lacks the mark.

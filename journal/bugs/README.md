@@ -865,3 +865,4 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [a-supply-above-a-fallen-floor](a-supply-above-a-fallen-floor.md) | OPS-304, the second of that number: `sign` gave up a supply after another member had started afresh |
 | [bug-kn-48](bug-kn-48.md) | KN-48: four gaps in `rescue`, `supply` and `sign` |
 | [bug-kn-17](bug-kn-17.md) | KN-17: whole cold history was called damaged after a recovery |
+| [bug-kn-46](bug-kn-46.md) | KN-46: Kafka's consumers skipped records after a recovery that lost the vote for level 4 |

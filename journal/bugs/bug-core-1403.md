@@ -10,4 +10,4 @@
 
 **Cost.** That first batch takes one further sync.
 
-**Test.** `FolderFormatTest#theReleaseOfLevelThreeCanOpenANewFolderUntilThatHasALaterBatch`.
+**Test.** `FolderFormatTest#theReleaseOfLevelFourCanOpenANewFolderUntilThatHasALaterBatch`.

@@ -18,7 +18,7 @@ import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
-/** Topics without a limit by age were logged at level 2, and go on at level 3. Their records lose only so much of their age as a leap could have given them. */
+/** Topics without a limit by age were logged at level 2, and go on at a later level. Their records lose only so much of their age as a leap could have given them. */
 class AgesAtTheUpgradeTest {
     private static final int PARTITION = 1;
 
@@ -35,7 +35,7 @@ class AgesAtTheUpgradeTest {
         old.upgrade();
 
         assertThat(isTrimmedWithin(1000)).isTrue();
-        assertThat(lastLevel()).isEqualTo(FormatLevel.THIRD);
+        assertThat(lastLevel()).isEqualTo(FormatLevel.LOWEST_RUN);
         assertThat((exchange.now - loggedAt) / SECOND).isBetween(600L, 1000L);
     }
 
@@ -52,7 +52,7 @@ class AgesAtTheUpgradeTest {
         decide(new SetRetention("topic", new Retention(540_000, Retention.UNLIMITED)));
 
         assertThat(isTrimmedWithin(100)).isEqualTo(hasTimePassed);
-        assertThat(lastLevel()).isEqualTo(FormatLevel.THIRD);
+        assertThat(lastLevel()).isEqualTo(FormatLevel.LOWEST_RUN);
     }
 
     /** It waits for the record's checkpoint. */

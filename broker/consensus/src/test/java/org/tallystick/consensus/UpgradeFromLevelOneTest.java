@@ -21,6 +21,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
@@ -48,7 +49,7 @@ class UpgradeFromLevelOneTest {
     void anOldExchangeLogsItsUpgradeOnceAndUnasked() {
         restartAll(new JournalRecord.Held(old), new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(1, 3);
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 4);
     }
 
     @Test
@@ -60,7 +61,22 @@ class UpgradeFromLevelOneTest {
         exchange.govern(new CreateTopic("topic", 1));
 
         assertThat(log(GOVERNANCE).getFirst().encode()).isEqualTo(old.encode());
-        assertThat(levels(GOVERNANCE)).startsWith(1, 3).containsOnlyOnce(1);
+        assertThat(levels(GOVERNANCE)).startsWith(1, 4).containsOnlyOnce(1);
+    }
+
+    /** KN-46. Batches of level 3 would give Kafka's clients the lost offsets again. */
+    @Test
+    void afterARecoveryFromBackupsOfLevelThreeKafkasOffsetsJump() {
+        Batch kept = old.atLevel(FormatLevel.THIRD);
+        restartAll(
+                new JournalRecord.Held(kept),
+                new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, kept)),
+                new JournalRecord.RecoveryStatus(
+                        1, counter(), new RecoveryBases(1, List.of(RecoveryBases.Base.of(Leaf.of(0, kept))))));
+
+        exchange.govern(new CreateTopic("topic", 1));
+
+        assertThat(levels(GOVERNANCE).stream().skip(1)).isNotEmpty().allMatch(LevelRule.KAFKA_OFFSETS_JUMP::holdsAt);
     }
 
     @Test
@@ -72,7 +88,7 @@ class UpgradeFromLevelOneTest {
                 new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)),
                 new JournalRecord.RecoveryStatus(1, counter(), bases));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(1, 3);
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 4);
         assertThat(log(GOVERNANCE).getLast().checkpoint())
                 .extracting(Checkpoint::recovery)
                 .isEqualTo(1);

@@ -98,7 +98,7 @@ class BadInputTest {
     @Test
     void nothingIsLoggedOfAnAppThatCouldVerifyNoAcknowledgement() throws Exception {
         var old = new TestApp(exchange.folder());
-        old.speakOnlyLevelThree();
+        old.speakOnlyLevelFour();
         var app = new TestApp(exchange.folder());
         long before = app.publish(TARGET, app.slice(partition, 0, "before"));
 
@@ -112,7 +112,7 @@ class BadInputTest {
     @Test
     void norIsSuchAnAppLetBeginToRead() throws Exception {
         var old = new TestApp(exchange.folder());
-        old.speakOnlyLevelThree();
+        old.speakOnlyLevelFour();
 
         try (RawLink link = old.connect(TARGET)) {
             link.send(new ToNode.StatusQuery(1, false));

@@ -62,13 +62,13 @@ final class TestApp {
     }
 
     /** As the previous release does. No program may choose its levels, so this takes reflection. */
-    void speakOnlyLevelThree() throws ReflectiveOperationException {
+    void speakOnlyLevelFour() throws ReflectiveOperationException {
         Class<?> range = Class.forName(LocalIdentity.class.getPackageName() + ".LevelRange");
         Constructor<?> levels = range.getDeclaredConstructor(int.class, int.class);
         Field own = LocalIdentity.class.getDeclaredField("levels");
         levels.setAccessible(true);
         own.setAccessible(true);
-        own.set(identity, levels.newInstance(FormatLevel.THIRD, FormatLevel.THIRD));
+        own.set(identity, levels.newInstance(FormatLevel.FOURTH, FormatLevel.FOURTH));
     }
 
     RawLink connect(int member) {

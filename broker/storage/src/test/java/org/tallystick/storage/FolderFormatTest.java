@@ -44,10 +44,10 @@ class FolderFormatTest {
 
     /** CORE-1403. */
     @Test
-    void theReleaseOfLevelThreeCanOpenANewFolderUntilThatHasALaterBatch(@TempDir Path folder) throws IOException {
+    void theReleaseOfLevelFourCanOpenANewFolderUntilThatHasALaterBatch(@TempDir Path folder) throws IOException {
         Path stamp = folder.resolve(FolderStamp.FILE);
         try (Store store = DataFolder.open(folder, new Seat(SampleRecords.ROSTER, 0, 0), _ -> {})) {
-            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 13);
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 14);
 
             store.appendAndSync(new BatchSource().createTopics());
 
@@ -75,9 +75,9 @@ class FolderFormatTest {
             versionsLeft.add(versionOf(testStore));
 
             modelStore.assertHistory(testStore.start(), testStore.random);
-            assertThat(versionOf(testStore)).isEqualTo(13);
+            assertThat(versionOf(testStore)).isEqualTo(14);
         }
-        assertThat(versionsLeft).containsExactlyInAnyOrder(11, 13);
+        assertThat(versionsLeft).containsExactlyInAnyOrder(11, 14);
     }
 
     private static void stampAsLevelOne(TestStore testStore) throws IOException {

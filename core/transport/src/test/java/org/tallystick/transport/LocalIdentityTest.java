@@ -115,15 +115,15 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format levels 3 to 5, and the newer format levels 7 to 8");
+                .hasMessageContaining("older speaks format levels 4 to 5, and the newer format levels 7 to 8");
     }
 
     @Test
-    void soIsTheReleaseOfLevelTwo() throws Exception {
-        End caller = connectClaiming(new LevelRange(2, 2));
+    void soIsTheReleaseOfLevelThree() throws Exception {
+        End caller = connectClaiming(new LevelRange(2, 3));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 2, and the newer format levels 3 to 5");
+                .hasMessageContaining("older speaks format levels 2 to 3, and the newer format levels 4 to 5");
     }
 
     @Test
@@ -131,7 +131,7 @@ class LocalIdentityTest {
         End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 1, and the newer format levels 3 to 5");
+                .hasMessageContaining("older speaks format level 1, and the newer format levels 4 to 5");
     }
 
     @Test

@@ -148,7 +148,9 @@ public final class RecoveryReview {
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
         damaged.retainAll(outcome.unsupplied());
         if (approved == null) {
-            List<Digest> hashes = plan().reporters().stream().map(RecoveryPlan.Reporter::report).toList();
+            List<Digest> hashes = plan().reporters().stream()
+                    .map(RecoveryPlan.Reporter::report)
+                    .toList();
             unreported.forEach((member, facts) -> judge(member, facts, hashes));
         }
         receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));

@@ -17,9 +17,10 @@ public final class FormatLevel {
 
     /**
      * The lowest that this release speaks, and at which it begins a batch. It reads those below, and finishes a batch that was locked
-     * under them. An exchange goes from there to this one without a vote.
+     * under them. An exchange goes from there to this one without a vote, also after a recovery from old backups. So Kafka's offsets
+     * jump at every recovery (P3).
      */
-    public static final int LOWEST_RUN = THIRD;
+    public static final int LOWEST_RUN = FOURTH;
 
     /** The highest that this release knows, at which a new exchange begins. */
     public static final int LATEST = FIFTH;

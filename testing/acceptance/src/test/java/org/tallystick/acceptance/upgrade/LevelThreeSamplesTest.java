@@ -110,7 +110,7 @@ class LevelThreeSamplesTest {
             sample.tally("topic create customs.early --encrypted --profile early.profile")
                     .succeeded();
             sample.start("publish customs.early --profile early.profile")
-                    .type("at level 3\n")
+                    .type("before the vote\n")
                     .finish()
                     .succeeded();
 
@@ -140,13 +140,13 @@ class LevelThreeSamplesTest {
             sample.tally("keys announce" + bothKeys).succeeded();
             sample.tally("topic readers customs.early customs" + bothKeys).succeeded();
             sample.start("publish customs.early --profile late.profile")
-                    .type("at level 4\n")
+                    .type("after the vote\n")
                     .finish()
                     .succeeded();
 
             String readBoth = "subscribe customs.early --from-beginning --max 2 --profile ";
             assertThat(sample.tally(readBoth + "late.profile").succeeded().lines())
-                    .containsExactly("at level 3", "at level 4");
+                    .containsExactly("before the vote", "after the vote");
             sample.tally(readBoth + "customs.profile").failedSaying("a secret that this app's profile lacks");
             sample.tally(readBoth + "early.profile").failedSaying("issue a new profile");
             assertThat(sample.tally("credential revoke early" + newKey)
@@ -201,9 +201,9 @@ class LevelThreeSamplesTest {
         }
     }
 
-    /** The sample's group has committed 12, after its recovery. Offsets jump with the first batch of the next level. */
+    /** The sample's group has committed 12, after its recovery. Offsets jump with the first batch of this release, before any vote. */
     @Test
-    void aKafkaGroupFromAfterALossGoesOnAcrossTheJumpAtTheVote() throws Exception {
+    void aKafkaGroupFromAfterALossGoesOnAcrossTheJumpAtTheUpgrade() throws Exception {
         try (var sample = new OldSample(3, "loss", folder)) {
             sample.exchange.startAll();
             var partition = new TopicPartition("customs.releases", 0);
@@ -212,14 +212,14 @@ class LevelThreeSamplesTest {
                     var producer = producerAt(gateway.address());
                     var consumer = consumerAt(gateway.address(), "kafka-readers")) {
                 var record = new ProducerRecord<String, String>(partition.topic(), 0, null, "new");
-                assertThat(producer.send(record).get().offset()).isEqualTo(15);
+                assertThat(producer.send(record).get().offset()).isEqualTo((1L << 48) + 15);
                 sample.voteForTheLatestLevel();
                 assertThat(producer.send(record).get().offset()).isEqualTo((1L << 48) + 16);
 
                 consumer.assign(List.of(partition));
                 assertThat(poll(consumer, 5))
                         .map(ConsumerRecord::offset)
-                        .containsExactly(12L, 13L, 14L, 15L, (1L << 48) + 16);
+                        .containsExactly(12L, 13L, 14L, (1L << 48) + 15, (1L << 48) + 16);
                 consumer.commitSync(Map.of(partition, new OffsetAndMetadata(14)));
                 assertThat(consumer.committed(Set.of(partition)))
                         .as("which lies beyond what the recovery had kept, and is not taken for lost")
