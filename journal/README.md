@@ -165,7 +165,8 @@ Read these first.
 | [rooms-and-one-table](rooms-and-one-table.md) | The gateway asks for habits, one table says where any reader goes on, and stored facts have names. | Holds |
 | [offsets-that-jump](offsets-that-jump.md) | Kafka's offsets name their recovery, so none is used twice. | Amends [facts-beside-an-offset](facts-beside-an-offset.md) |
 | [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Replaced by [naming-the-reading-connection](naming-the-reading-connection.md) |
-| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](checks/testing-starts-and-leases.md) |
+| [naming-the-reading-connection](naming-the-reading-connection.md) | A member is made to name its group where it reads, so nothing about its start is guessed. | Amended by [testing-starts-and-leases](checks/testing-starts-and-leases.md) and [a-beginning-is-a-fetch](a-beginning-is-a-fetch.md) |
+| [a-beginning-is-a-fetch](a-beginning-is-a-fetch.md) | A Kafka group is given an end only in the partition in which it has fetched from one. | |
 | [one-lease-for-all-readers](one-lease-for-all-readers.md) | Kafka's groups hold a lease too, and a lone reader pauses without its own. | Holds |
 | [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | Amended by [offsets-that-jump](offsets-that-jump.md) |
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |

@@ -536,6 +536,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1201](bug-gw-1201.md) | GW-1201: after a stall, a Java producer with few retries failed its sends for 20 s |
 | [bug-gw-404](bug-gw-404.md) | GW-404: a consumer of receipts that was a moment ahead was told to start over |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
+| [bug-gw-301](bug-gw-301.md) | GW-301: a new group with `earliest` was given a partition's end, and skipped its backlog |
+| [bug-gw-302](bug-gw-302.md) | GW-302: a group that had begun at the end was sent through a partition's history |
+| [bug-gw-303](bug-gw-303.md) | GW-303: a monitor's look-up made a group's lag 0 |
+| [bug-gw-304](bug-gw-304.md) | GW-304: a librdkafka group with `latest` skipped records if its consumers started close together |
+| [bug-spec-301](bug-spec-301.md) | SPEC-301: a consumer group of kafka-go never started |
+| [bug-spec-303](bug-spec-303.md) | SPEC-303: sarama's groups failed at their start |
 
 ## Commands, governance and recovery
 

@@ -75,9 +75,11 @@ final class GroupOfAConnection {
     }
 
     @Nullable
-    ReadingConnection asAReader(ClientSoftware software, boolean hasJoined) {
-        return group == null
-                ? null
-                : new ReadingConnection(group, connection, hasJoined && software.mayFetchElsewhere());
+    String name() {
+        return group;
+    }
+
+    ReadingConnection asAReader(String clientId, ClientSoftware software, boolean hasJoined) {
+        return new ReadingConnection(group, clientId, connection, hasJoined && software.mayFetchElsewhere());
     }
 }

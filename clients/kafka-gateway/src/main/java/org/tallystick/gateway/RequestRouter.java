@@ -2,6 +2,7 @@ package org.tallystick.gateway;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -127,7 +128,7 @@ final class RequestRouter implements RequestHandler {
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
         var client = new ClientName(clientHost, clientId);
-        ReadingConnection reading = group.asAReader(software, hasJoined);
+        ReadingConnection reading = group.asAReader(clientId, software, hasJoined);
         FirstReads firstReads = shared.coordinator.firstReads();
         return switch (request) {
             case ProduceRequest produce when redirects.relays(produce) -> redirects.relay(header, produce);
@@ -161,11 +162,11 @@ final class RequestRouter implements RequestHandler {
                                         answer -> shared.produce.secretReaders().note(answer, clientId)));
             case OffsetsForLeaderEpochRequest epochs -> offsetsHandler.answer(epochs);
             case ListOffsetsRequest offsets
-            when reading == null && software.namesItsGroupOnceItReads() -> lookUpOnceNamed(offsets, software);
+            when !group.isNamed() && software.namesItsGroupOnceItReads() -> lookUpOnceNamed(reading, offsets, software);
             case ListOffsetsRequest offsets ->
                 offsetsHandler
                         .answer(offsets, software)
-                        .thenCompose(answer -> firstReads.onLookedUp(reading, offsets, answer));
+                        .thenCompose(answer -> firstReads.onLookedUp(reading, false, offsets, answer));
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> {
                 redirects.onQuestionForTheLeader();
@@ -209,8 +210,8 @@ final class RequestRouter implements RequestHandler {
     /** A standby hangs up on a client that asks here, so that its next question goes on the connection on which it reads. */
     private void noteGroupOf(FindCoordinatorRequest find, ClientSoftware software) {
         group.onQuestion(find);
-        ReadingConnection reading = group.asAReader(software, hasJoined);
-        if (reading == null) {
+        String name = group.name();
+        if (name == null) {
             return;
         }
         if (shared.claim.standsBy()) {
@@ -218,16 +219,17 @@ final class RequestRouter implements RequestHandler {
                 redirects.hangUpForTheHolder();
             }
         } else if (!shared.app.isSeveralBrokersTo(software) || group.isItsClientsOnlyOne()) {
-            shared.coordinator.firstReads().onNamed(reading);
+            shared.coordinator.firstReads().onNamed(name, connection.number());
         }
     }
 
     /** The client may have named its group only where it bootstrapped. Now that it has this connection, it asks for the coordinator here. */
     private CompletableFuture<ListOffsetsResponseData> lookUpOnceNamed(
-            ListOffsetsRequest request, ClientSoftware software) {
+            ReadingConnection unnamed, ListOffsetsRequest request, ClientSoftware software) {
         FirstReads firstReads = shared.coordinator.firstReads();
         CompletableFuture<Void> named = group.whenAsked();
-        var _ = firstReads.askWhoseItIs(request).whenComplete((isAsked, error) -> {
+        CompletableFuture<Boolean> asked = firstReads.askWhoseItIs(unnamed, request);
+        var _ = asked.whenComplete((isAsked, error) -> {
             if (error == null && isAsked) {
                 var _ = named.completeOnTimeout(null, NAMING_SECONDS, TimeUnit.SECONDS);
             } else {
@@ -238,7 +240,12 @@ final class RequestRouter implements RequestHandler {
                 .answer(request, software)
                 .thenCombine(named, (answer, _) -> answer)
                 .thenComposeAsync(
-                        answer -> firstReads.onLookedUp(group.asAReader(software, hasJoined), request, answer), thread);
+                        answer -> firstReads.onLookedUp(
+                                group.asAReader(unnamed.clientId(), software, hasJoined),
+                                asked.state() == Future.State.SUCCESS && asked.resultNow(),
+                                request,
+                                answer),
+                        thread);
     }
 
     @Override

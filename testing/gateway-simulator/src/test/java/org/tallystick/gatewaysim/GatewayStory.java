@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
@@ -98,6 +101,23 @@ abstract class GatewayStory implements AutoCloseable {
         request.topics().add(topic);
         CreateTopicsResponseData answer = await(ask(gateway, request, 7));
         return Errors.forCode(answer.topics().find(name).errorCode());
+    }
+
+    void grow(SimulatedGateway gateway, int partitions) {
+        var request = new CreatePartitionsRequestData().setTimeoutMs(30_000);
+        request.topics()
+                .add(new CreatePartitionsTopic()
+                        .setName(TOPIC)
+                        .setCount(partitions)
+                        .setAssignments(null));
+        CreatePartitionsResponseData answer = await(ask(gateway, request, 3));
+        assertThat(answer.results().getFirst().errorCode()).isZero();
+    }
+
+    void publishTo(SimulatedGateway gateway, int partition) {
+        var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, new byte[1]));
+        assertThat(produce(gateway, SimulatedProducer.requestFor(TOPIC, partition, records)))
+                .isEqualTo(Errors.NONE);
     }
 
     static CompletableFuture<ApiMessage> askAboutTheTopic(SimulatedGateway gateway) {

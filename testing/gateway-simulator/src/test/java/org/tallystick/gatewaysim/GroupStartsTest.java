@@ -5,13 +5,23 @@ import static org.tallystick.gatewaysim.ScriptedMember.END;
 import static org.tallystick.gatewaysim.ScriptedMember.NO_OFFSET;
 import static org.tallystick.gatewaysim.ScriptedMember.START;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.tallystick.client.ClientForPositions;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.GroupLag;
+import org.tallystick.client.positions.GroupTable;
+import org.tallystick.client.positions.LagMeter;
+import org.tallystick.client.positions.PositionStore;
 import org.tallystick.simulator.world.World;
 
 /** Where a group without a commit goes on. Its partition has two records at first. */
@@ -277,15 +287,214 @@ class GroupStartsTest extends GatewayStory {
     }
 
     @Test
-    void kafkajsBeginsWithItsLookUp() {
+    void kafkajsGoesOnWhereItBeganThoughItFetchesOnAConnectionOfItsOwn() {
         start();
-        var billing = new ScriptedMember(this, "billing", gateway);
-        billing.shareAConnection();
-        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
-        billing.lookUp(END);
+        ScriptedMember billing = kafkajsToldOfNone();
+        billing.beginAt(END);
         publish();
 
         assertThat(billing.resume()).isEqualTo(2);
+    }
+
+    @Test
+    void kafkajsThatHadOnlyLookedUpTheEndIsSentBackThere() {
+        start();
+        ScriptedMember billing = kafkajsToldOfNone();
+        billing.lookUp(END);
+        publish();
+
+        assertThatItIsSentBack(billing);
+    }
+
+    private ScriptedMember kafkajsToldOfNone() {
+        var member = new ScriptedMember(this, "billing", gateway);
+        member.shareAConnection();
+        member.fetchElsewhere();
+        assertThat(member.resume()).isEqualTo(NO_OFFSET);
+        return member;
+    }
+
+    /** sarama looks up the end first, whatever its setting. */
+    @Test
+    void aGatewayThatDiesBetweenTheLookUpsOfBothEndsHasStoredNoBeginning() {
+        start();
+        var audit = new ScriptedMember(this, "audit", gateway);
+        audit.shareAConnection();
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        audit.lookUp(END);
+
+        restartAndPublish(audit);
+
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    /** GW-301. */
+    @Test
+    void aFetchAtTheEndOfOnePartitionDoesNotPassOverTheBacklogOfAPausedOne() {
+        ScriptedMember audit = pausedBesideAPartitionAtItsEnd();
+        audit.in(0).lookUp(END);
+
+        assertThat(audit.in(0).resume()).isEqualTo(NO_OFFSET);
+    }
+
+    /** It has looked up the start of the first partition, and has had all that the second has. */
+    private ScriptedMember pausedBesideAPartitionAtItsEnd() {
+        start();
+        grow(gateway, 2);
+        publishTo(gateway, 1);
+        var audit = new ScriptedMember(this, "audit", gateway);
+        audit.assignment = List.of(0, 1);
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        assertThat(audit.in(1).offset()).isEqualTo(NO_OFFSET);
+        audit.in(0).lookUp(START);
+        audit.in(1).beginAt(END);
+        return audit;
+    }
+
+    @Test
+    void aStrangerThatNamesTheGroupAndReadsAtTheEndIsNotTakenForAMemberThatHasPaused() {
+        start();
+        ScriptedMember audit = toldOfNone("audit");
+        audit.lookUp(START);
+        var stranger = new ScriptedMember(this, "audit", gateway);
+        stranger.findTheCoordinator();
+
+        stranger.beginAt(END);
+
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void aMemberThatGoesBackFromTheEndIsGivenTheLowestOffsetThatItHasRead() {
+        start();
+        ScriptedMember audit = toldOfNone("audit");
+        audit.beginAt(END);
+        audit.fetch(1);
+
+        assertThat(audit.resume()).isEqualTo(1);
+    }
+
+    @Test
+    void aMemberThatHasCaughtUpFromAnOffsetOfItsOwnHasNotBegunAtTheEnd() {
+        start();
+        ScriptedMember audit = toldOfNone("audit");
+        audit.fetch(1);
+        audit.beginAt(END);
+
+        assertThat(audit.resume()).isEqualTo(1);
+    }
+
+    /** GW-303. */
+    @Test
+    void aMonitorsLookUpDoesNotHideTheBacklogOfAPausedPartition() {
+        start();
+        grow(gateway, 2);
+        var audit = new ScriptedMember(this, "audit", gateway);
+        audit.assignment = List.of(0, 1);
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        assertThat(audit.in(1).offset()).isEqualTo(NO_OFFSET);
+        audit.in(1).beginAt(START);
+        var monitor = new ScriptedMember(this, "audit", gateway);
+        monitor.findTheCoordinator();
+
+        monitor.in(0).lookUp(END);
+
+        assertThat(GroupLag.total(in(gateway, () -> lagsOf("audit")))).hasValue(2);
+    }
+
+    private CompletableFuture<List<GroupLag>> lagsOf(String group) {
+        TallyClient client = gateway.connect(gateway.profile());
+        var positions = ClientForPositions.of(client);
+        var meter = new LagMeter(positions, name -> client.topic(name).thenApply(Optional::of));
+        return PositionStore.ofKafkaGroups(positions, GroupTable.indexOf(group))
+                .readPositions()
+                .thenCompose(table -> meter.ofCommits("desk", group, table));
+    }
+
+    /** GW-302. */
+    @Test
+    void aTrialRunBeforeAGrowthDoesNotSendALaterRunThroughTheHistory() {
+        start();
+        toldOfNone("billing").leave();
+        grow(gateway, 2);
+        publishTo(gateway, 1);
+        var billing = new ScriptedMember(this, "billing", gateway);
+        billing.assignment = List.of(0, 1);
+        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
+        assertThat(billing.in(1).offset()).isEqualTo(NO_OFFSET);
+        billing.in(1).beginAt(END);
+        billing.in(0).commit(2);
+
+        assertThat(billing.in(1).resume()).isEqualTo(1);
+        billing.leave();
+        assertThat(billing.in(1).resume()).as("in its next run").isEqualTo(NO_OFFSET);
+    }
+
+    /** GW-304. A member with a cooperative assignor keeps its partition, and does not ask again. */
+    @Test
+    void aRebalanceDuringALookUpDoesNotLoseTheEndAtWhichTheGroupBegan() {
+        start();
+        ScriptedMember billing = toldOfNoneAfterABootstrap("billing");
+        assertThat(billing.fetch(billing.lookUpTheEndUnseen())).isEqualTo(Errors.NONE);
+        publish();
+
+        assertThatItIsSentBack(billing);
+    }
+
+    @Test
+    void aLaterEndIsRefusedToAMemberThatWouldBeginThereUnseen() {
+        start();
+        ScriptedMember billing = toldOfNoneAfterABootstrap("billing");
+        billing.lookUpTheEndUnseen();
+        publish();
+        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
+
+        assertThat(billing.lookUpTheEndUnseen()).isNegative();
+    }
+
+    /** SPEC-301 and SPEC-303. */
+    @Test
+    void kafkaGoAndSaramaAreToldOfNoOffsetAtOnce() {
+        start();
+        ScriptedMember kafkaGo = new ScriptedMember(this, "kafka-go", gateway).unnamed(1, null);
+        ScriptedMember sarama = new ScriptedMember(this, "sarama", gateway).unnamed(0, null);
+
+        assertThat(List.of(kafkaGo, sarama)).allSatisfy(member -> {
+            assertThat(member.resume()).isEqualTo(NO_OFFSET);
+            assertThat(member.refusals).isZero();
+        });
+    }
+
+    @Test
+    void aPythonClientThatAsksAboutEachPartitionApartIsRefusedOnlyOnce() {
+        start();
+        grow(gateway, 2);
+        ScriptedMember billing = new ScriptedMember(this, "billing", gateway).unnamed(0, ByteBuffer.allocate(0));
+        billing.assignment = List.of(0, 1);
+
+        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
+        assertThat(billing.in(1).offset()).isEqualTo(NO_OFFSET);
+
+        assertThat(billing.refusals).isOne();
+        billing.beginAt(END);
+        publishTo(gateway, 1);
+        assertThat(billing.resume()).isZero();
+    }
+
+    @Test
+    void aGroupWhoseMembersLeaveAtEachRefusalIsSoonSpared() {
+        start();
+        var outcomes = new ArrayList<Errors>();
+
+        for (int turn = 0; turn < 5; turn++) {
+            ScriptedMember member = new ScriptedMember(this, "billing", gateway).unnamed(0, ByteBuffer.allocate(0));
+            member.join();
+            outcomes.add(Errors.forCode(
+                    Objects.requireNonNull(member.askForItsOffset()).errorCode()));
+            member.leave();
+        }
+
+        assertThat(outcomes).endsWith(Errors.NONE, Errors.NONE);
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -42,7 +43,7 @@ import org.tallystick.gateway.habits.ClientSoftware;
 import org.tallystick.simulator.world.World;
 
 /**
- * The only member of a group, which reads the topic's first partition and sends each request when a story says so. Like Java's client, it
+ * The only member of a group, which reads the topic's first partition unless a story names others, and sends each request when a story says so. Like Java's client, it
  * has one connection for its group, and one on which it reads and asks for the coordinator. All members have one host and client ID.
  */
 @SuppressWarnings("NullAway.Init")
@@ -59,6 +60,7 @@ final class ScriptedMember {
     private SimulatedGateway gateway;
     private KafkaLink coordinator;
     private KafkaLink reading;
+    private KafkaLink fetching;
     private ClientSoftware software = ClientSoftware.JAVA;
 
     /** Where it asks for the coordinator until it has read, if not where it reads. */
@@ -68,6 +70,18 @@ final class ScriptedMember {
     String instanceId;
 
     int sessionMillis = SESSION_MILLIS;
+
+    /** What it assigns itself. */
+    List<Integer> assignment = List.of(0);
+
+    /** The one that its next requests are about. */
+    private int partition;
+
+    /** How often it has been told that this is not its coordinator, in answer to a question for its offsets. */
+    int refusals;
+
+    private Subscription subscription = new Subscription(List.of(TOPIC));
+    private short subscriptionVersion = ConsumerProtocolSubscription.HIGHEST_SUPPORTED_VERSION;
     private String id = "";
     private int generation;
 
@@ -79,23 +93,42 @@ final class ScriptedMember {
 
     void connectTo(SimulatedGateway next) {
         gateway = next;
-        coordinator = new KafkaLink(gateway);
-        reading = new KafkaLink(gateway);
+        coordinator = new KafkaLink(gateway, software);
+        reading = new KafkaLink(gateway, software);
+        fetching = reading;
+    }
+
+    ScriptedMember in(int index) {
+        partition = index;
+        return this;
+    }
+
+    /** As a library that gives no name, and writes its subscription so. */
+    ScriptedMember unnamed(int version, @Nullable ByteBuffer userData) {
+        software = ClientSoftware.UNNAMED;
+        subscription = new Subscription(List.of(TOPIC), userData);
+        subscriptionVersion = (short) version;
+        connectTo(gateway);
+        return this;
     }
 
     /** As librdkafka, if it has been given another name for the gateway than the one that is advertised. */
     void bootstrapElsewhere() {
         software = ClientSoftware.LIBRDKAFKA;
-        coordinator = new KafkaLink(gateway, software);
-        reading = new KafkaLink(gateway, software);
+        connectTo(gateway);
         bootstrap = new KafkaLink(gateway, software);
     }
 
-    /** As kafkajs, which has one connection for all but its fetches. */
+    /** As kafkajs, which also has to {@link #fetchElsewhere}, or as sarama. */
     void shareAConnection() {
         coordinator = new KafkaLink(gateway, ClientSoftware.UNNAMED);
         reading = coordinator;
+        fetching = coordinator;
         findTheCoordinator();
+    }
+
+    void fetchElsewhere() {
+        fetching = new KafkaLink(gateway, ClientSoftware.UNNAMED);
     }
 
     @SuppressWarnings("TypeParameterUnusedInFormals")
@@ -103,7 +136,7 @@ final class ScriptedMember {
         return story.await(link.ask(request, version, 120 * World.SECOND));
     }
 
-    private void findTheCoordinator() {
+    void findTheCoordinator() {
         KafkaLink link = bootstrap == null ? reading : bootstrap;
         ask(link, new FindCoordinatorRequestData().setKey(group), 2);
         ask(link, new MetadataRequestData(), 12);
@@ -137,13 +170,15 @@ final class ScriptedMember {
                 .setProtocolType("consumer")
                 .setSessionTimeoutMs(sessionMillis)
                 .setRebalanceTimeoutMs(sessionMillis);
-        ByteBuffer topics = ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC)));
+        ByteBuffer topics = ConsumerProtocol.serializeSubscription(subscription, subscriptionVersion);
         join.protocols().add(new JoinGroupRequestProtocol().setName("range").setMetadata(Utils.toArray(topics)));
         return coordinator.ask(join, 5, 120 * World.SECOND);
     }
 
     CompletableFuture<ApiMessage> sync() {
-        ByteBuffer share = ConsumerProtocol.serializeAssignment(new Assignment(List.of(new TopicPartition(TOPIC, 0))));
+        ByteBuffer share = ConsumerProtocol.serializeAssignment(new Assignment(assignment.stream()
+                .map(index -> new TopicPartition(TOPIC, index))
+                .toList()));
         var sync = new SyncGroupRequestData().setGroupId(group).setMemberId(id).setGenerationId(generation);
         sync.assignments().add(new SyncGroupRequestAssignment().setMemberId(id).setAssignment(Utils.toArray(share)));
         return coordinator.ask(sync, 3, 120 * World.SECOND);
@@ -152,17 +187,28 @@ final class ScriptedMember {
     /** Joins, and returns the offset that it is given. */
     long resume() {
         assertThat(join()).isEqualTo(Errors.NONE);
+        return offset();
+    }
+
+    /** Null if the gateway hangs up. */
+    @Nullable
+    OffsetFetchResponseData askForItsOffset() {
         var request = new OffsetFetchRequestData()
                 .setGroupId(group)
-                .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
+                .setTopics(
+                        List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(partition))));
+        return story.await(coordinator.ask(request, 5, 120 * World.SECOND).exceptionally(_ -> null));
+    }
+
+    long offset() {
         for (int tries = 0; ; tries++) {
-            OffsetFetchResponseData answer =
-                    story.await(coordinator.ask(request, 5, 120 * World.SECOND).exceptionally(_ -> null));
+            OffsetFetchResponseData answer = askForItsOffset();
             if (answer == null) {
                 coordinator = new KafkaLink(gateway, software);
             } else if (answer.errorCode() == Errors.NONE.code()) {
                 return answer.topics().getFirst().partitions().getFirst().committedOffset();
             }
+            refusals++;
             assertThat(tries).as("questions for its offset").isLessThan(10);
             findTheCoordinator();
         }
@@ -171,7 +217,8 @@ final class ScriptedMember {
     CompletableFuture<ApiMessage> askToLookUp(long timestamp) {
         var topic = new ListOffsetsTopic()
                 .setName(TOPIC)
-                .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)));
+                .setPartitions(List.of(
+                        new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(timestamp)));
         return reading.ask(
                 new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topic)), 3, 120 * World.SECOND);
     }
@@ -186,12 +233,16 @@ final class ScriptedMember {
                 findTheCoordinator();
             }
         }
+        return offsetIn(asked);
+    }
+
+    private long offsetIn(CompletableFuture<ApiMessage> asked) {
         ListOffsetsResponseData answer = story.await(asked);
         return answer.topics().getFirst().partitions().getFirst().offset();
     }
 
     Errors fetch(long offset) {
-        FetchResponseData answer = ask(reading, SimulatedConsumer.fetchOf(TOPIC, 0, offset), 12);
+        FetchResponseData answer = ask(fetching, SimulatedConsumer.fetchOf(TOPIC, partition, offset), 12);
         return Errors.forCode(
                 answer.responses().getFirst().partitions().getFirst().errorCode());
     }
@@ -204,7 +255,9 @@ final class ScriptedMember {
     Errors commit(long offset) {
         var topic = new OffsetCommitRequestTopic()
                 .setName(TOPIC)
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
+                .setPartitions(List.of(new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partition)
+                        .setCommittedOffset(offset)));
         var request = new OffsetCommitRequestData()
                 .setGroupId(group)
                 .setMemberId(id)
@@ -224,5 +277,15 @@ final class ScriptedMember {
 
     void leave() {
         ask(coordinator, new LeaveGroupRequestData().setGroupId(group).setMemberId(id), 2);
+        id = "";
+    }
+
+    /** Its app learns of the rebalance before any heartbeat has sent it to name its group. */
+    long lookUpTheEndUnseen() {
+        CompletableFuture<ApiMessage> asked = askToLookUp(END);
+        story.pass(Duration.ofSeconds(1));
+        joinOnly();
+        story.await(sync());
+        return offsetIn(asked);
     }
 }

@@ -9,9 +9,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
-import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -163,14 +160,6 @@ class TopicsAsToldTest extends GatewayStory {
 
     private MetadataResponseTopic told(CompletableFuture<ApiMessage> answer) {
         return this.<MetadataResponseData>await(answer).topics().find(TOPIC);
-    }
-
-    private void grow(SimulatedGateway gateway, int count) {
-        var request = new CreatePartitionsRequestData().setTimeoutMs(30_000);
-        request.topics()
-                .add(new CreatePartitionsTopic().setName(TOPIC).setCount(count).setAssignments(null));
-        CreatePartitionsResponseData answer = await(ask(gateway, request, 3));
-        assertThat(answer.results().getFirst().errorCode()).isZero();
     }
 
     @Test

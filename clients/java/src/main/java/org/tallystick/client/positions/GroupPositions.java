@@ -340,12 +340,14 @@ public final class GroupPositions {
         return committed.topicsReadBy(group);
     }
 
-    /** Where its Kafka consumers are known to read from in a partition without a position. */
+    /** Where its Kafka consumers read from in a partition without a position. An end from which none has fetched only bounds that. */
     OptionalLong uncommittedStartIn(TopicPartition partition) {
         long noted = numberOf(TableNote.ofRunFrom(group, partition));
-        return noted > 0 || numberOf(TableNote.ofStartsAtARecord(group, partition.topic())) > 0
-                ? OptionalLong.of(KafkaOffsets.inTheLog(Math.max(0, noted - 1)))
-                : OptionalLong.empty();
+        boolean hasBegunThere = noted > 0 && numberOf(TableNote.ofFetcher(group, partition)) > 0;
+        if (!hasBegunThere && numberOf(TableNote.ofStartsAtARecord(group, partition.topic())) > 0) {
+            return OptionalLong.of(0);
+        }
+        return noted > 0 ? OptionalLong.of(KafkaOffsets.inTheLog(noted - 1)) : OptionalLong.empty();
     }
 
     List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {

@@ -2,6 +2,7 @@ package org.tallystick.client.positions;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -15,11 +16,13 @@ public record TableNote(Kind kind, String group, String topic, String part) {
     /** In one table. Beyond that the oldest makes way, since groups with throwaway names come in any number. */
     static final int MAX_OF_A_KIND = 2048;
 
+    private static final String FETCHER = "@";
+
     public enum Kind {
         /** How things stood when the group first asked for its offsets in the topic. */
         FIRST_START('s', MAX_OF_A_KIND),
 
-        /** Where a group that is running has begun. If that was at the end, there is one for each partition in which it has yet to commit. */
+        /** Where a group that is running has begun. If that was at the end, there are two for each partition in which it has yet to commit. */
         RUN('r', 4 * MAX_OF_A_KIND),
 
         /** The group's members have begun to read the topic. Only these rows have the names in full, so that they can be listed. */
@@ -62,17 +65,26 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.RUN, group, topic, "");
     }
 
-    /** Its number is one more than the end that the group has looked up as it began, as one of Kafka's offsets. */
+    /** Its number is one more than the first end at which the group may have begun, as one of Kafka's offsets. */
     public static TableNote ofRunFrom(String group, TopicPartition partition) {
         return new TableNote(Kind.RUN, group, partition.topic(), "#" + partition.partition());
     }
 
-    /** The member whose ID has that hash has been seen to begin at an end. While it is in the group, the run's starts hold. */
-    public static TableNote ofMemberFromTheEnd(String group, long member) {
-        return new TableNote(Kind.RUN, group, "", "=" + member);
+    /** The member for whose ID its number stands has fetched from an end of the partition. While it is in the group, {@link #ofRunFrom} holds. */
+    public static TableNote ofFetcher(String group, TopicPartition partition) {
+        return new TableNote(Kind.RUN, group, partition.topic(), FETCHER + partition.partition());
     }
 
-    /** The group's present run has begun at a record of the topic, and not at its end. */
+    public boolean isOfAFetcher() {
+        return kind == Kind.RUN && part.startsWith(FETCHER);
+    }
+
+    /** All that the group's present run has in that partition. */
+    public static List<TableNote> ofRunIn(String group, TopicPartition partition) {
+        return List.of(ofRunFrom(group, partition), ofFetcher(group, partition));
+    }
+
+    /** Gateways of level 4 stored this in place of {@link #ofRun}, for a run that had begun at a record of the topic. */
     public static TableNote ofRunFromARecord(String group, String topic) {
         return new TableNote(Kind.RUN, group, topic, "#");
     }

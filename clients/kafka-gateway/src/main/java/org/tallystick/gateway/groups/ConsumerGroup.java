@@ -57,8 +57,6 @@ final class ConsumerGroup {
     /** Those of its last assignment. */
     private Set<String> topicsInUse = Set.of();
 
-    final NamingRound naming = new NamingRound();
-
     /** For the IDs of new members. See {@link RunOrigins}. */
     long origin;
 
@@ -109,20 +107,18 @@ final class ConsumerGroup {
                         .anyMatch(consumer -> Set.copyOf(consumer.assigned()).containsAll(partitions));
     }
 
-    /** See {@link NamingRound}. A question about the partitions of several members is none of theirs. */
-    boolean mustAskAgain(Collection<GroupConsumer> owners) {
-        return Set.copyOf(owners).size() == 1
-                && naming.mustAskAgain(owners.iterator().next().id);
-    }
-
     boolean has(String member) {
         return consumers.containsKey(member);
     }
 
-    /** Completes once a heartbeat has sent it to look for the coordinator, or with false if none will. */
+    /** Completes once a heartbeat has sent it to look for the coordinator, or a rebalance has come first. False if it is sent no more. */
     CompletableFuture<Boolean> sendToNameIt(String member) {
         GroupConsumer consumer = consumers.get(member);
         return consumer == null ? CompletableFuture.completedFuture(false) : consumer.whenSentToNameItsGroup();
+    }
+
+    void onSeenToBegin(String member) {
+        Optional.ofNullable(consumers.get(member)).ifPresent(GroupConsumer::onSeenToBegin);
     }
 
     /** Also of the consumers that are awaited. */
@@ -254,7 +250,6 @@ final class ConsumerGroup {
         consumer.assignment = earlier.assignment;
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
-        naming.onGone(earlier.id);
         earlier.release();
         earlier.answerNaming(false);
         onGone(earlier);
@@ -330,7 +325,6 @@ final class ConsumerGroup {
 
     private void remove(GroupConsumer consumer, Errors why, long nowMillis) {
         consumers.remove(consumer.id);
-        naming.onGone(consumer.id);
         consumer.release();
         consumer.turnAway(why, nowMillis);
         rebalance(nowMillis);

@@ -34,6 +34,7 @@ import org.tallystick.gateway.app.LastRecoveries;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
+import org.tallystick.gateway.groups.OffsetMessages.RunStart;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
@@ -63,9 +64,10 @@ final class DoubtedOffsets {
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
 
     /** These are in Kafka's offsets already. */
-    private final Map<TopicPartition, Bookmark> runStarts = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, RunStart> runStarts = new ConcurrentHashMap<>();
 
     private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
+    private final Set<TableNote> outdated = ConcurrentHashMap.newKeySet();
     private final Map<TopicPartition, Long> keptUpTo = new ConcurrentHashMap<>();
     private final Set<TopicPartition> unbegun = ConcurrentHashMap.newKeySet();
     private Set<TopicPartition> expired = Set.of();
@@ -132,6 +134,11 @@ final class DoubtedOffsets {
         return firstStarts;
     }
 
+    /** Whether that one of the {@link #firstStarts} is to replace the number that the table has. */
+    boolean isOutdated(TableNote note) {
+        return outdated.contains(note);
+    }
+
     private CompletableFuture<?> decide(
             ResumeRules.Kafka reader,
             List<TopicPartition> partitions,
@@ -165,7 +172,7 @@ final class DoubtedOffsets {
                 isALowerBound(asked)
                         ? unlessUnreadable(startOf(asked).thenApply(start -> offsetIn(asked) < start))
                         : NO;
-            case ADDED -> isAdded(asked);
+            case ADDED -> isAdded(asked, origin != RunOrigins.NONE && caller.hasJoined());
             case EXPIRED -> CompletableFuture.completedFuture(expired.contains(asked) && isRecent(Reason.EXPIRED));
             case CLEARED -> CompletableFuture.completedFuture(suspect.contains(asked) && isRecent(Reason.REVOKED_KEY));
             case COPIED -> positions.isMoved() ? unlessUnreadable(isCopy.apply(asked.topic())) : NO;
@@ -256,11 +263,18 @@ final class DoubtedOffsets {
     }
 
     private CompletableFuture<Void> goOnFromItsBeginning(TopicPartition asked) {
+        long begunAt = begunAt(asked);
+        long fetcher = positions.numberOf(TableNote.ofFetcher(group, asked));
         return startUnlessDown(asked)
-                .thenCompose(start -> KafkaOffsets.inTheLog(begunAt(asked)) < start
-                        ? app.numbers().start(ReceiptTopics.partitionBehind(asked))
-                        : CompletableFuture.completedFuture(begunAt(asked)))
-                .thenAccept(offset -> runStarts.put(asked, new Bookmark(offset, null, RUN_NOTE)));
+                .thenCompose(start -> (KafkaOffsets.inTheLog(begunAt) < start
+                                ? app.numbers().start(ReceiptTopics.partitionBehind(asked))
+                                : CompletableFuture.completedFuture(begunAt))
+                        .thenAccept(offset -> runStarts.put(
+                                asked,
+                                new RunStart(
+                                        new Bookmark(offset, null, RUN_NOTE),
+                                        fetcher,
+                                        KafkaOffsets.inTheLog(begunAt) <= start))));
     }
 
     /** After a loss, new records take the log's offsets of those that the group had read. */
@@ -293,17 +307,24 @@ final class DoubtedOffsets {
     }
 
     /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */
-    private CompletableFuture<Boolean> isAdded(TopicPartition asked) {
+    private CompletableFuture<Boolean> isAdded(TopicPartition asked, boolean isForAMember) {
         if (!Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
             return NO;
         }
         return unlessUnreadable(partitionOf(asked)
                 .thenCompose(partition -> app.topic(partition.topic()))
                 .thenApply(topic -> {
+                    TableNote run = TableNote.ofRun(group, asked.topic());
+                    long countOfRun = positions.numberOf(run);
                     if (!begunTopics.contains(asked.topic())) {
-                        firstStarts.put(TableNote.ofFirstStart(group, asked.topic()), topic.partitionCount());
+                        TableNote first = TableNote.ofFirstStart(group, asked.topic());
+                        firstStarts.merge(first, topic.partitionCount(), Math::max);
+                        if (isForAMember && countOfRun == 0) {
+                            // Whoever asked before this run has left no offset, so the group is as new as the run.
+                            firstStarts.merge(run, topic.partitionCount(), Math::max);
+                            outdated.add(first);
+                        }
                     }
-                    long countOfRun = positions.numberOf(TableNote.ofRun(group, asked.topic()));
                     return positions.isAddedSince(asked.topic(), topic, asked.partition())
                             || (countOfRun > 0 && asked.partition() >= countOfRun);
                 }));

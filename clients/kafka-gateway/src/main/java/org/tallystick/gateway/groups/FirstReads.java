@@ -3,14 +3,18 @@ package org.tallystick.gateway.groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -18,26 +22,26 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.positions.TableNote;
 import org.tallystick.gateway.app.GatewayApp;
-import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.Beginnings.Beginning;
+import org.tallystick.gateway.groups.Beginnings.Owner;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
+import org.tallystick.gateway.groups.OffsetMessages.RunStart;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.ledger.governance.Topic;
 
 /**
  * Stores where groups without an offset begin to read. One that has begun at a partition's end goes on there for as long as it runs. At
  * each rebalance, as when a gateway restarts, it would otherwise begin at the new end, and skip what lies between.
  *
- * <p>No request states a group's {@code auto.offset.reset}. So an end is stored once the group has looked it up, but given only once one of
- * its present members has been seen to begin at an end. Until then they are told of no offset. One that thereupon begins at a later end
- * is served nothing, and its generation is ended.
+ * <p>No request states a group's {@code auto.offset.reset}, so it goes by two facts about each partition. The first end that a member may have
+ * looked up is stored, but that only bounds how far back a member is ever sent. It is given once a member of the present run has {@link
+ * Beginnings begun} at an end of that very partition. Until then the owner is told of no offset. If it thereupon begins at a later end, it is
+ * served nothing, and its generation is ended.
  *
  * <p>Any thread may call the public methods, and only the coordinator's the others.
  */
@@ -61,10 +65,13 @@ public final class FirstReads {
     private final Beginnings beginnings = new Beginnings();
     final RunOrigins origins = new RunOrigins();
 
-    /** The groups whose present run is known to begin at the end. */
-    private final Set<String> latest = new HashSet<>();
+    /** By group, oldest first. They outlast its members. */
+    private final SequencedMap<String, NamingRound> namingRounds = new LinkedHashMap<>();
 
-    /** Those of them that have been sent back, and have yet to be assigned again. Python's clients drop their IDs then, and are still known. */
+    /** By group, the partitions in which its present run is known to have begun at an end. */
+    private final Map<String, Set<TopicPartition>> begunAtAnEnd = new HashMap<>();
+
+    /** The groups that have been sent back, and have yet to be assigned again. Python's clients drop their IDs then, and are still known. */
     private final Set<String> sentBack = new HashSet<>();
 
     private final UnstoredNotes unstored = new UnstoredNotes();
@@ -93,70 +100,89 @@ public final class FirstReads {
 
     /** See {@link OffsetStore#resume}. */
     CompletableFuture<Resumed> resume(String group, List<TopicPartition> partitions, Caller caller) {
-        long origin = groups.apply(group).shownState() == ConsumerGroup.State.EMPTY
-                ? RunOrigins.NONE
-                : origins.of(group).orElse(0);
+        long origin = isRunning(group) ? origins.of(group).orElse(0) : RunOrigins.NONE;
         return store.resume(group, partitions, caller, origin)
-                .thenComposeAsync(
+                .thenApplyAsync(
                         resumed -> {
                             unstored.add(new ClientName(caller.host(), caller.clientId()), resumed.unstored());
-                            return beginsAtTheEnd(group, resumed)
-                                    .thenApplyAsync(
-                                            isKnown -> tell(group, partitions, caller, resumed, isKnown), thread);
+                            // The run may have ended before its notes were stored.
+                            mayHaveAbandonedRuns |= origin != RunOrigins.NONE && !isRunning(group);
+                            return tell(group, partitions, caller, resumed);
                         },
                         thread);
     }
 
-    private CompletableFuture<Boolean> beginsAtTheEnd(String group, Resumed resumed) {
-        if (latest.contains(group) || resumed.runStarts().isEmpty()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        List<Long> members = groups.apply(group).hashesOfIds();
-        return OffsetStore.forConsumers(
-                        Futures.forEach(members, member -> store.has(TableNote.ofMemberFromTheEnd(group, member))))
-                .thenApply(each -> each.contains(true));
+    private boolean isRunning(String group) {
+        return groups.apply(group).shownState() != ConsumerGroup.State.EMPTY;
     }
 
     /** Until its next rebalance a group has its starts in memory, and is shown only what it has committed. */
-    private Resumed tell(
-            String name, List<TopicPartition> partitions, Caller caller, Resumed resumed, boolean beginsAtTheEnd) {
+    private Resumed tell(String name, List<TopicPartition> partitions, Caller caller, Resumed resumed) {
         ConsumerGroup group = groups.apply(name);
         int generation = group.generation();
         Map<TopicPartition, GroupConsumer> owners = caller.hasJoined() ? group.ownersOf(partitions) : Map.of();
-        if (beginsAtTheEnd && !owners.isEmpty()) {
-            latest.add(name);
-        }
-        var given = new HashMap<>(resumed.runStarts());
-        // Nothing lies before 0, so any group may go on there.
-        given.entrySet()
-                .removeIf(start -> beginnings.wasToldIn(generation, name, start.getKey(), group::has)
-                        || !(beginsAtTheEnd
-                                || latest.contains(name)
-                                || start.getValue().nextOffset() == 0));
+        Set<Long> members =
+                group.hashesOfIds().stream().map(FirstReads::numberOf).collect(Collectors.toSet());
+        var given = new HashMap<TopicPartition, Bookmark>();
+        resumed.runStarts().forEach((partition, start) -> {
+            boolean isKnown = members.contains(start.fetcher())
+                    || begunAtAnEnd.getOrDefault(name, Set.of()).contains(partition);
+            if (isKnown && owners.containsKey(partition)) {
+                begunAtAnEndBy(name).add(partition);
+            }
+            if ((isKnown || start.skipsNothing()) && !beginnings.wasToldIn(generation, name, partition, group::has)) {
+                given.put(partition, start.bookmark());
+            }
+        });
         Resumed told = resumed.with(given);
         var unbegun = new HashMap<>(owners);
         unbegun.entrySet()
                 .removeIf(its -> told.bookmarks().byPartition().containsKey(its.getKey())
                         || !beginnings.isToBeTold(name, generation, its.getValue().id, its.getKey()));
-        if (!caller.hasNamedItsGroup()
-                && !caller.software().namesItsGroupOnceItReads()
-                && group.mustAskAgain(unbegun.values())) {
+        requireNamed(name, Set.copyOf(unbegun.values()), caller);
+        unbegun.forEach((partition, owner) -> {
+            RunStart earlier = resumed.runStarts().get(partition);
+            long earlierEnd =
+                    earlier == null ? Beginnings.NONE : earlier.bookmark().nextOffset();
+            begunAtAnEndBy(name).remove(partition);
+            beginnings.onToldOfNone(new Owner(name, generation, owner.id, owner.clientId, partition, earlierEnd));
+        });
+        return told;
+    }
+
+    private Set<TopicPartition> begunAtAnEndBy(String group) {
+        return begunAtAnEnd.computeIfAbsent(group, _ -> new HashSet<>());
+    }
+
+    /** A note's number is above 0. */
+    private static long numberOf(long hashOfAMember) {
+        return hashOfAMember >>> 2 | 1;
+    }
+
+    /** See {@link NamingRound}. A question about the partitions of several members is none of theirs. */
+    private void requireNamed(String name, Set<GroupConsumer> owners, Caller caller) {
+        GroupConsumer owner = owners.size() == 1 ? owners.iterator().next() : null;
+        if (owner == null || caller.hasNamedItsGroup() || !caller.software().bearsARefusal(owner.subscriptions())) {
+            return;
+        }
+        ConsumerGroup group = groups.apply(name);
+        NamingRound round = namingRounds.getOrDefault(name, new NamingRound());
+        namingRounds.putLast(name, round);
+        if (namingRounds.size() > GroupCoordinator.MAX_GROUPS) {
+            namingRounds.pollFirstEntry();
+        }
+        if (round.mustAskAgain(owner.id, group.generation(), group::has)) {
             if (app.isSeveralBrokersTo(caller.software())) {
                 // That makes it ask for the brokers too, and where it has named its group it is shown only one.
                 caller.connection().close().run();
             }
             throw Errors.NOT_COORDINATOR.exception("Ask for the coordinator again, so that it sees where you begin.");
         }
-        unbegun.forEach((partition, owner) -> {
-            Bookmark earlier = resumed.runStarts().get(partition);
-            beginnings.onToldOfNone(
-                    name, generation, owner.id, partition, earlier == null ? Beginnings.NONE : earlier.nextOffset());
-        });
-        return told;
     }
 
-    public void onNamed(ReadingConnection connection) {
-        thread.execute(() -> groups.apply(connection.group()).naming.onNamed(connection.number()));
+    public void onNamed(String group, long connection) {
+        thread.execute(
+                () -> Optional.ofNullable(namingRounds.get(group)).ifPresent(round -> round.onNamed(connection)));
     }
 
     void onAssigned(String group, int generation) {
@@ -168,58 +194,63 @@ public final class FirstReads {
 
     /**
      * For a look-up on a connection that has named no group. Each member whose look-up that may be is sent to name its group, and this
-     * completes when all have been. It tells whether there was one.
+     * completes when all have been, or a rebalance has come between. It tells whether there was one.
      */
-    public CompletableFuture<Boolean> askWhoseItIs(ListOffsetsRequest request) {
-        Set<Beginnings.Owner> owners = beginnings.unseenIn(request.topics().stream()
-                .flatMap(topic -> topic.partitions().stream()
-                        .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
-                .collect(Collectors.toSet()));
-        return CompletableFuture.completedFuture(owners)
+    public CompletableFuture<Boolean> askWhoseItIs(ReadingConnection connection, ListOffsetsRequest request) {
+        return CompletableFuture.completedFuture(beginnings.unseenOn(connection, partitionsIn(request, _ -> true)))
                 .thenComposeAsync(
-                        all -> Futures.forEach(
-                                all, its -> groups.apply(its.group()).sendToNameIt(its.member())),
+                        owners -> Futures.forEach(
+                                owners, its -> groups.apply(its.group()).sendToNameIt(its.member())),
                         thread)
                 .thenApply(areSent -> areSent.contains(true));
     }
 
-    /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */
-    public CompletableFuture<ListOffsetsResponseData> onLookedUp(
-            @Nullable ReadingConnection connection, ListOffsetsRequest request, ListOffsetsResponseData answer) {
-        if (connection == null) {
-            return CompletableFuture.completedFuture(answer);
-        }
-        Set<TopicPartition> askedForTheEnd = request.topics().stream()
+    private static Set<TopicPartition> partitionsIn(ListOffsetsRequest request, LongPredicate byTimestamp) {
+        return request.topics().stream()
                 .flatMap(topic -> topic.partitions().stream()
-                        .filter(asked -> asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP)
+                        .filter(asked -> byTimestamp.test(asked.timestamp()))
                         .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
                 .collect(Collectors.toSet());
-        String group = connection.group();
-        var ends = new HashMap<TopicPartition, Long>();
-        var begun = new ArrayList<Beginning>();
-        answer.topics()
-                .forEach(topic -> topic.partitions().forEach(found -> {
-                    var partition = new TopicPartition(topic.name(), found.partitionIndex());
-                    boolean isTheEnd = askedForTheEnd.contains(partition);
-                    if (beginnings.onLookedUp(group, connection.number(), partition, found.offset(), isTheEnd)) {
-                        ends.put(partition, found.offset());
+    }
+
+    /**
+     * Returns that answer, once each end at which a member may begin is stored, or that has failed and is left to a later try.
+     *
+     * @param wasAsked what {@link #askWhoseItIs} has told. If the connection has still named no group, the member would begin unseen. So an
+     *     end from which it would skip records is refused, until it has been asked as often as it may be
+     */
+    public CompletableFuture<ListOffsetsResponseData> onLookedUp(
+            ReadingConnection connection,
+            boolean wasAsked,
+            ListOffsetsRequest request,
+            ListOffsetsResponseData answer) {
+        Set<TopicPartition> askedForTheEnd = partitionsIn(request, time -> time == ListOffsetsRequest.LATEST_TIMESTAMP);
+        var ends = new HashMap<Owner, Long>();
+        for (var topic : answer.topics()) {
+            for (var found : topic.partitions()) {
+                var partition = new TopicPartition(topic.name(), found.partitionIndex());
+                boolean isTheEnd = askedForTheEnd.contains(partition) && found.offset() >= 0;
+                Optional<Owner> seen = beginnings.onLookedUp(connection, partition, found.offset(), isTheEnd);
+                if (isTheEnd) {
+                    seen.ifPresent(owner -> ends.put(owner, found.offset()));
+                }
+                if (isTheEnd && wasAsked) {
+                    for (Owner unseen : beginnings.unseenOn(connection, List.of(partition))) {
+                        if (unseen.wouldSkipFrom(found.offset())) {
+                            return withhold();
+                        }
+                        ends.put(unseen, found.offset());
                     }
-                    if (connection.fetchesElsewhere()) {
-                        beginnings
-                                .beginAt(group, connection.number(), partition, found.offset())
-                                .ifPresent(begun::add);
-                    }
-                }));
-        return note(group, ends, begun)
-                .thenCompose(_ -> begun.stream().anyMatch(Beginning::skips)
-                        ? withhold()
-                        : CompletableFuture.completedFuture(answer));
+                }
+            }
+        }
+        return note(ends.isEmpty(), () -> ends.forEach(this::oweEnd)).thenApply(_ -> answer);
     }
 
     /** Serves the fetch, unless it would skip records. The answer waits until what it shows is stored, or that has failed. */
     public CompletableFuture<FetchResponseData> onFetch(
             ClientName client,
-            @Nullable ReadingConnection connection,
+            ReadingConnection connection,
             FetchRequestData fetch,
             Supplier<CompletableFuture<FetchResponseData>> serve) {
         var begun = new ArrayList<Beginning>();
@@ -227,34 +258,26 @@ public final class FirstReads {
         boolean isWithheld = false;
         for (var topic : fetch.topics()) {
             firstStarts.putAll(unstored.take(client, topic.topic()));
-            if (connection != null) {
-                for (var asked : topic.partitions()) {
-                    var partition = new TopicPartition(topic.topic(), asked.partition());
-                    beginnings
-                            .onFetch(connection.group(), connection.number(), partition, asked.fetchOffset())
-                            .ifPresent(begun::add);
-                    isWithheld |= beginnings.isWithheld(connection.group(), partition);
-                }
+            for (var asked : topic.partitions()) {
+                var partition = new TopicPartition(topic.topic(), asked.partition());
+                begun.addAll(beginnings.onFetch(connection, partition, asked.fetchOffset()));
+                isWithheld |= beginnings.isWithheld(connection, partition, asked.fetchOffset());
             }
         }
-        var stored = CompletableFuture.allOf(
-                connection == null
-                        ? CompletableFuture.completedFuture(null)
-                        : note(connection.group(), Map.of(), begun),
-                noteFirstStarts(firstStarts));
+        CompletableFuture<Void> stored = note(begun.isEmpty() && firstStarts.isEmpty(), () -> {
+            firstStarts.forEach((note, number) -> owed.put(note, (long) number));
+            onBegun(begun);
+        });
         return isWithheld ? withhold() : serve.get().thenCombine(stored, (answer, _) -> answer);
     }
 
     /** Call it before a member's commit is judged, which fails if this ends its generation. */
     void onCommit(String group, Map<TopicPartition, Commit> commits) {
-        List<Beginning> begun = commits.entrySet().stream()
+        onBegun(commits.entrySet().stream()
                 .flatMap(commit -> beginnings
                         .onCommit(group, commit.getKey(), commit.getValue().offset())
                         .stream())
-                .toList();
-        if (!begun.isEmpty()) {
-            onBegun(group, begun);
-        }
+                .toList());
     }
 
     private <T> CompletableFuture<T> withhold() {
@@ -267,56 +290,50 @@ public final class FirstReads {
         return refusal;
     }
 
-    private CompletableFuture<Void> noteFirstStarts(Map<TableNote, Integer> notes) {
-        return notes.isEmpty()
+    private CompletableFuture<Void> note(boolean isNothingNew, Runnable owe) {
+        return isNothingNew
                 ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(
-                                () -> notes.forEach((note, number) -> owed.put(note, (long) number)), thread)
-                        .thenComposeAsync(_ -> storeOwed(), thread);
+                : CompletableFuture.runAsync(owe, thread).thenComposeAsync(_ -> storeOwed(), thread);
     }
 
-    private CompletableFuture<Void> note(String group, Map<TopicPartition, Long> ends, List<Beginning> begun) {
-        if (ends.isEmpty() && begun.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+    private void oweEnd(Owner owner, long end) {
+        if (isRunning(owner.group())) {
+            owed.merge(TableNote.ofRunFrom(owner.group(), store.stored(owner.partition())), end + 1, Math::min);
         }
-        return CompletableFuture.runAsync(() -> onBegun(group, begun), thread)
-                .thenCompose(_ -> Futures.forEach(
-                        ends.entrySet(),
-                        end -> app.topic(ReceiptTopics.topicBehind(end.getKey().topic()))
-                                .thenAcceptAsync(topic -> oweEnd(group, end.getKey(), end.getValue(), topic), thread)
-                                // The topic has been deleted.
-                                .exceptionally(_ -> null)))
-                .thenComposeAsync(_ -> storeOwed(), thread);
     }
 
-    private void oweEnd(String group, TopicPartition partition, long end, Topic topic) {
-        TableNote.ofTopicRead(group, partition.topic()).ifPresent(note -> owed.put(note, 1L));
-        owed.merge(store.noteOfRunFrom(group, partition), end + 1, Math::min);
-        owed.putIfAbsent(TableNote.ofRun(group, partition.topic()), (long) topic.partitionCount());
-    }
-
-    private void onBegun(String group, List<Beginning> begun) {
-        var unusedEnds = new ArrayList<TableNote>();
+    private void onBegun(List<Beginning> begun) {
+        var unused = new HashMap<String, List<TableNote>>();
+        var skipping = new HashSet<String>();
         for (Beginning start : begun) {
-            String topic = start.partition().topic();
-            if (!start.isAtTheEnd()) {
-                TableNote.ofTopicRead(group, topic).ifPresent(note -> owed.put(note, 1L));
-                owed.put(TableNote.ofRunFromARecord(group, topic), 1L);
-                owed.put(TableNote.ofStartsAtARecord(group, topic), 1L);
-                unusedEnds.add(store.noteOfRunFrom(group, start.partition()));
-            } else if (start.showsLatest()) {
-                latest.add(group);
-                owed.put(TableNote.ofMemberFromTheEnd(group, ConsumerTrace.hashOf(start.member())), 1L);
+            Owner owner = start.owner();
+            String group = owner.group();
+            if (!isRunning(group)) {
+                continue;
             }
+            TopicPartition stored = store.stored(owner.partition());
+            TableNote.ofTopicRead(group, stored.topic()).ifPresent(note -> owed.put(note, 1L));
+            if (start.isAtARecord()) {
+                owed.put(TableNote.ofStartsAtARecord(group, stored.topic()), 1L);
+            }
+            if (start.isAtTheEnd()) {
+                oweEnd(owner, start.offset());
+                owed.put(TableNote.ofFetcher(group, stored), numberOf(ConsumerTrace.hashOf(owner.member())));
+                begunAtAnEndBy(group).add(owner.partition());
+            } else {
+                unused.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(TableNote.ofRunIn(group, stored));
+            }
+            if (start.skips()) {
+                skipping.add(group);
+            }
+            groups.apply(group).onSeenToBegin(owner.member());
         }
-        if (!unusedEnds.isEmpty()) {
-            unusedEnds.forEach(owed::remove);
-            store.clear(group, unusedEnds);
-        }
-        if (begun.stream().anyMatch(Beginning::skips)) {
-            sentBack.add(group);
-            endGeneration.accept(group);
-        }
+        unused.forEach((group, notes) -> {
+            notes.forEach(owed::remove);
+            store.clear(group, notes);
+        });
+        sentBack.addAll(skipping);
+        skipping.forEach(endGeneration);
     }
 
     private CompletableFuture<Void> storeOwed() {
@@ -338,7 +355,7 @@ public final class FirstReads {
             mayHaveAbandonedRuns = true;
             return;
         }
-        latest.remove(group);
+        begunAtAnEnd.remove(group);
         if (hasBeenFailed) {
             mayHaveAbandonedRuns = true;
         } else {
@@ -379,7 +396,7 @@ public final class FirstReads {
                 && GroupCoordinator.now() > Math.max(lapsedAtMillis + RETURN_MILLIS, returnsUntilMillis)) {
             mayHaveAbandonedRuns = false;
             origins.keepOnly(running);
-            latest.retainAll(running);
+            begunAtAnEnd.keySet().retainAll(running);
             sentBack.retainAll(running);
             var _ = store.endRunsExceptOf(running)
                     .whenCompleteAsync((_, error) -> mayHaveAbandonedRuns |= error != null, thread);

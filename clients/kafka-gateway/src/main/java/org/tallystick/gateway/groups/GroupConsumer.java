@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -41,7 +42,8 @@ final class GroupConsumer {
     boolean isDismissed;
 
     private @Nullable CompletableFuture<Boolean> naming;
-    private int namingsLeft;
+    private final boolean namesItsGroupOnceItReads;
+    private int namings;
 
     /** The answers that it waits for. While it does, it sends no heartbeats. */
     @Nullable
@@ -55,7 +57,7 @@ final class GroupConsumer {
         this.clientId = caller.clientId();
         this.clientHost = caller.host();
         this.memory = caller.memory();
-        this.namingsLeft = caller.software().namesItsGroupOnceItReads() ? MAX_NAMINGS : 0;
+        this.namesItsGroupOnceItReads = caller.software().namesItsGroupOnceItReads();
         this.terms = terms;
         this.trace = ConsumerTrace.of(this);
     }
@@ -84,6 +86,12 @@ final class GroupConsumer {
         return speaks(protocol) ? terms.protocols().find(protocol).metadata() : new byte[0];
     }
 
+    List<byte[]> subscriptions() {
+        return terms.protocols().stream()
+                .map(JoinGroupRequestProtocol::metadata)
+                .toList();
+    }
+
     long rebalanceTimeoutMillis() {
         return terms.rebalanceTimeoutMs() < 0 ? terms.sessionTimeoutMs() : terms.rebalanceTimeoutMs();
     }
@@ -110,7 +118,7 @@ final class GroupConsumer {
 
     /** See {@link ConsumerGroup#sendToNameIt}. */
     CompletableFuture<Boolean> whenSentToNameItsGroup() {
-        if (naming == null && namingsLeft > 0) {
+        if (naming == null && namesItsGroupOnceItReads && namings < MAX_NAMINGS) {
             naming = new CompletableFuture<>();
         }
         return naming == null ? CompletableFuture.completedFuture(false) : naming;
@@ -123,9 +131,13 @@ final class GroupConsumer {
             return false;
         }
         naming = null;
-        namingsLeft -= isSent ? 1 : 0;
-        awaited.complete(isSent);
+        namings += isSent ? 1 : 0;
+        awaited.complete(true);
         return true;
+    }
+
+    void onSeenToBegin() {
+        namings = 0;
     }
 
     /** Ends whatever it waits for. */

@@ -80,7 +80,7 @@ import org.tallystick.ledger.roster.Names;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
 public final class GroupCoordinator {
-    private static final int MAX_GROUPS = 2000;
+    static final int MAX_GROUPS = 2000;
     private static final int MAX_NAME_LENGTH = 255;
     private static final String UNKNOWN_GROUP = "Dead";
     private static final long TICK_MILLIS = 100;

@@ -39,12 +39,20 @@ final class OffsetMessages {
     record Commit(long offset, String note) {}
 
     /**
+     * The end at which a group's run has begun in a partition, if its setting is {@code latest}.
+     *
+     * @param fetcher the number of {@link TableNote#ofFetcher}
+     * @param skipsNothing whether no record lies before it, so that any consumer may go on there
+     */
+    record RunStart(Bookmark bookmark, long fetcher, boolean skipsNothing) {}
+
+    /**
      * Where a consumer goes on, in Kafka's offsets.
      *
-     * @param runStarts the ends at which its run has begun, if its setting is {@code latest}. They are not among the bookmarks
+     * @param runStarts they are not among the bookmarks
      * @param unstored the notes of its first start that have found no room
      */
-    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Bookmark> runStarts, Map<TableNote, Integer> unstored) {
+    record Resumed(Bookmarks bookmarks, Map<TopicPartition, RunStart> runStarts, Map<TableNote, Integer> unstored) {
         List<TopicPartition> partitions() {
             return Stream.concat(bookmarks.byPartition().keySet().stream(), runStarts.keySet().stream())
                     .toList();

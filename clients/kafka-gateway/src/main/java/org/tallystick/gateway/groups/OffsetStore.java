@@ -113,7 +113,7 @@ final class OffsetStore {
         return doubted.resolve(partitions, origin)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
-                                .store(doubted.firstStarts(), caller.hasJoined())
+                                .store(doubted.firstStarts(), doubted::isOutdated, caller.hasJoined())
                                 .thenComposeAsync(_ -> tableOf(group).read(), thread)
                                 .thenApply(table -> {
                                     var unstored = new HashMap<>(doubted.firstStarts());
@@ -130,9 +130,9 @@ final class OffsetStore {
                 .thenApply(table -> table.numberOf(note) > 0);
     }
 
-    /** For a partition that has been found. */
-    TableNote noteOfRunFrom(String group, TopicPartition named) {
-        return TableNote.ofRunFrom(group, places.of(named));
+    /** The partition under which notes are stored, for one that has been found. */
+    TopicPartition stored(TopicPartition named) {
+        return places.of(named);
     }
 
     CompletableFuture<Void> store(TableNote note) {
@@ -145,7 +145,8 @@ final class OffsetStore {
                 .collect(Collectors.groupingBy(
                         note -> note.getKey().tableIndex(), Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
         return forConsumers(Futures.forEach(
-                        byTable.entrySet(), its -> tables.get(its.getKey()).store(its.getValue(), true))
+                        byTable.entrySet(),
+                        its -> tables.get(its.getKey()).store(its.getValue(), TableNote::isOfAFetcher, true))
                 .thenApply(_ -> null));
     }
 

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.tallystick.client.model.Bookmarks;
-import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.app.KafkaPartitions;
 import org.tallystick.gateway.fetch.ReceiptTopics;
@@ -78,10 +77,10 @@ final class StoredPartitions {
                 resumed.unstored());
     }
 
-    private Map<TopicPartition, Bookmark> shown(Map<TopicPartition, Bookmark> all, Collection<TopicPartition> stored) {
-        var shown = new HashMap<TopicPartition, Bookmark>();
+    private <T> Map<TopicPartition, T> shown(Map<TopicPartition, T> all, Collection<TopicPartition> stored) {
+        var shown = new HashMap<TopicPartition, T>();
         for (TopicPartition partition : stored) {
-            Bookmark its = all.get(partition);
+            T its = all.get(partition);
             if (its != null) {
                 int kafkas = partitions.kafkasIndexOf(topicOf(partition), partition.partition());
                 shown.put(new TopicPartition(partition.topic(), kafkas), its);

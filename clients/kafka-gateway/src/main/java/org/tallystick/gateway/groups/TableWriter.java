@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
@@ -203,14 +204,28 @@ final class TableWriter {
         return enqueue(new Change(both, edit, done));
     }
 
-    /** Completes once they are certified. One that the table {@link GroupTable#covers covers} costs no write. */
-    CompletableFuture<Void> store(Map<TableNote, ? extends Number> notes, boolean displaces) {
+    /**
+     * Completes once they are certified. One that the table {@link GroupTable#covers covers} costs no write.
+     *
+     * @param replaces whether a note's number takes the place of any other
+     */
+    CompletableFuture<Void> store(
+            Map<TableNote, ? extends Number> notes, Predicate<TableNote> replaces, boolean displaces) {
+        BiFunction<GroupTable, Long, GroupTable> edit =
+                (table, timeMillis) -> table.withoutNotes(notes.entrySet().stream()
+                                .filter(note -> replaces.test(note.getKey())
+                                        && table.numberOf(note.getKey())
+                                                != note.getValue().longValue())
+                                .map(Map.Entry::getKey))
+                        .withNotes(notes, timeMillis, displaces);
         return read().thenComposeAsync(
                         known -> notes.entrySet().stream()
-                                        .allMatch(note -> known.covers(
-                                                note.getKey(), note.getValue().longValue()))
+                                        .allMatch(note -> !replaces.test(note.getKey())
+                                                && known.covers(
+                                                        note.getKey(),
+                                                        note.getValue().longValue()))
                                 ? CompletableFuture.completedFuture(null)
-                                : edit((table, timeMillis) -> table.withNotes(notes, timeMillis, displaces)),
+                                : edit(edit),
                         thread);
     }
 
@@ -317,7 +332,7 @@ final class TableWriter {
                 changes, partition -> commit.facts.of(partition, before.factsOf(partition)), timeMillis);
         return after.map(changed -> changed.withoutNotes(changes.keySet().stream()
                         .filter(partition -> !stored.byPartition().containsKey(partition))
-                        .map(partition -> TableNote.ofRunFrom(commit.group, partition))))
+                        .flatMap(partition -> TableNote.ofRunIn(commit.group, partition).stream())))
                 .orElseThrow(() -> refuseForRoom(commit.group));
     }
 

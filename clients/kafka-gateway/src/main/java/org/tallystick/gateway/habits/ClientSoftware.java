@@ -1,5 +1,7 @@
 package org.tallystick.gateway.habits;
 
+import java.util.List;
+
 /** What a Kafka client calls itself in ApiVersions. Clients draw different conclusions from the same answer, and the rules ask here for each habit. */
 public enum ClientSoftware {
     JAVA,
@@ -27,6 +29,15 @@ public enum ClientSoftware {
     /** Whether it is known to repeat a look-up of offsets after any error that may be retried. What the others get instead suits every client. */
     public boolean repeatsLookUps() {
         return this == JAVA || this == UNNAMED;
+    }
+
+    /**
+     * Whether a member is known to ask for its coordinator and then for its offsets again, as often as it is told that this is not its
+     * coordinator. kafka-go leaves its group at that, and sarama soon gives up.
+     */
+    public boolean bearsARefusal(List<byte[]> subscriptions) {
+        return this == JAVA
+                || (this == UNNAMED && subscriptions.stream().allMatch(UnnamedLibrary::isOfPythonOrKafkajs));
     }
 
     /** Whether it opens the connection on which it reads only to look an offset up, and from then on asks for its coordinator there. */

@@ -3,8 +3,10 @@ package org.tallystick.gateway.habits;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 
-/** What a produce request shows of a library that gives no name. */
+/** What a request shows of a library that gives no name. */
 public enum UnnamedLibrary {
     /** It chooses partitions anew at each try, and after a refusal asks for them on the same connection. */
     KAFKAJS,
@@ -26,6 +28,20 @@ public enum UnnamedLibrary {
             return PYTHON;
         }
         return request.version() == VERSION_OF_KAFKAJS && hasItsBatchHeaders(request) ? KAFKAJS : UNKNOWN;
+    }
+
+    /** Those write a subscription in version 0, and never without user data. kafka-go writes version 1, and sarama leaves that data out. */
+    static boolean isOfPythonOrKafkajs(byte[] subscription) {
+        try {
+            var in = new ByteReader(subscription);
+            boolean isFirstVersion = in.u16() == 0;
+            in.list(in.remaining(), topic -> topic.string(Short.MAX_VALUE));
+            // The length of data that is left out is -1, which this refuses.
+            in.skip(in.u32());
+            return isFirstVersion;
+        } catch (MalformedException e) {
+            return false;
+        }
     }
 
     /** kafkajs puts 0 for the leader's epoch, where aiokafka leaves -1. It states the largest timestamp, where sarama up to 1.45.0 leaves -1. */
