@@ -872,3 +872,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-48](bug-kn-48.md) | KN-48: four gaps in `rescue`, `supply` and `sign` |
 | [bug-kn-17](bug-kn-17.md) | KN-17: whole cold history was called damaged after a recovery |
 | [bug-kn-46](bug-kn-46.md) | KN-46: Kafka's consumers skipped records after a recovery that lost the vote for level 4 |
+| [bug-kn-40](bug-kn-40.md) | KN-40, REV-312: a node that had stepped down answered no read and no question |
+| [bug-kn-26](bug-kn-26.md) | KN-26, REV-315: diagnoses named the wrong cause or the wrong page |
+| [bug-kn-33](bug-kn-33.md) | KN-33: removing a member stopped publishing to the encrypted topics that it could read |
+| [bug-kn-42](bug-kn-42.md) | KN-42: a second change of the size that comes too soon halts partitions (open) |

@@ -134,7 +134,7 @@ def dismiss(rig: Rig, m: int, cut: str) -> None:
             rig.kill([m])
         number = rig.decide(pick(rig, quorum(), staying), "leave", rig.names[m])
         rig.mark("members", len(staying))
-        enact(rig, number, list(ALL), staying, cut)
+        enact(rig, number, list(ALL), staying, cut, "--pause-topics")
     if m in rig.liars:
         rig.former_liars.add(m)
         rig.liars.remove(m)

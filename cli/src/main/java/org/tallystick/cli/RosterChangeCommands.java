@@ -66,6 +66,15 @@ final class RosterChangeCommands {
         @Option(names = "--overlap", description = OVERLAP)
         private boolean overlaps;
 
+        // Off by default. It lets a member go at once, which an owner could otherwise put off for ever. It is off
+        // because
+        // publishing to those topics then stops. Turn it on if the member must go now. See journal/bugs/bug-kn-33.md.
+        @Option(
+                names = "--pause-topics",
+                description =
+                        "Go on although the member that goes has the keys of others' encrypted topics. Publishing to each then waits for its owner.")
+        private boolean pausesTopics;
+
         @Mixin
         private GovernanceOptions governance = new GovernanceOptions();
 
@@ -91,7 +100,17 @@ final class RosterChangeCommands {
                     RosterProgress.require(() -> RosterProgress.ask(client), RosterProgress::requireComplete);
                 }
                 // The change may void this client's credential, so it asks first.
-                List<String> keyless = change.vacates() ? topicsAwaitingKeysAfter(change, client) : List.of();
+                boolean removesAMember = (change.vacates() && change.resizes(client.roster()))
+                        || change.replacesAMemberOf(client.roster());
+                List<String> keyless = removesAMember ? topicsAwaitingKeysAfter(change, client) : List.of();
+                if (!keyless.isEmpty() && !pausesTopics) {
+                    throw new CommandException(
+                            "Nothing was done, because " + client.roster().memberName(change.member())
+                                    + " has the keys of these encrypted topics, so publishing to them would stop: "
+                                    + String.join(", ", keyless)
+                                    + ". Have their owners run `tally topic readers` without that member, and try again."
+                                    + " If it cannot wait, pass --pause-topics.");
+                }
                 awaitEpoch(client, enactment);
                 System.out.println("Epoch " + change.epoch() + " has begun, with " + newsOf(change, client.roster())
                         + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"

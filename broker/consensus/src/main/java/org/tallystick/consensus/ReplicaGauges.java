@@ -158,6 +158,11 @@ public final class ReplicaGauges {
                 + (lostGovernance.isShown() ? 1 : 0);
     }
 
+    /** In how many partitions it is silent, since it holds nothing there that the members before the last change of the size have certified. */
+    public long partitionsBehindTheGate() {
+        return partitions.all().stream().filter(Partition::isBehindTheGate).count();
+    }
+
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
     public long bytesFetched() {
         return catchUp.bytesFetched();

@@ -32,7 +32,7 @@ final class OperatorLog implements NodeObserver {
     public void onStandingChanged(Standing standing) {
         switch (standing) {
             case CURRENT -> LOG.info("This node is current: it has caught up with a quorum.");
-            case CATCHING_UP -> LOG.info("This node is catching up, and answers no client until it has.");
+            case CATCHING_UP -> LOG.info("This node is catching up, and takes no publish until it has.");
             case CUT_OFF ->
                 LOG.warn(
                         "This node cannot reach a quorum. It refuses publishes, and serves what it holds as possibly stale.");

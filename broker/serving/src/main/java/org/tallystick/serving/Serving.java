@@ -56,6 +56,7 @@ public final class Serving {
     private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
+    private boolean hasSteppedDown;
     private TurnOutput turn = new TurnOutput();
     private long certifiedRecords;
     private long latestBatchMillis;
@@ -187,8 +188,18 @@ public final class Serving {
 
     /** See {@link Effects#standingChanged}. */
     public void standingChanged(Standing changed) {
+        setStanding(changed, false);
+    }
+
+    /** The node has caught up, but does not keep up. Like one that is cut off it takes no publish, and serves what it holds (P5). */
+    public void stepDown() {
+        setStanding(Standing.CUT_OFF, true);
+    }
+
+    private void setStanding(Standing changed, boolean isSteppedDown) {
         standing = changed;
-        notice(shard -> shard.onStanding(changed));
+        hasSteppedDown = isSteppedDown;
+        notice(shard -> shard.onStanding(changed, isSteppedDown));
     }
 
     /** See {@link Effects#missed}. */
@@ -269,7 +280,8 @@ public final class Serving {
             mailbox.hasMissedTurns = false;
             PartitionHeights latest = heights.copy();
             Standing present = standing;
-            mailbox.shard.thread.execute(() -> mailbox.shard.restart(latest, present));
+            boolean isSteppedDown = hasSteppedDown;
+            mailbox.shard.thread.execute(() -> mailbox.shard.restart(latest, present, isSteppedDown));
         }
     }
 

@@ -39,6 +39,7 @@ public final class Session {
     final PublishHandler publishHandler;
     final Subscriptions subscriptions;
     final boolean readsSlimFrames;
+    final boolean knowsOfSteppingDown;
     /** For {@link WriteCoalescer}: whether the session is in its queue, since when, and when it last wrote what had gathered. */
     boolean awaitsWrite;
 
@@ -64,6 +65,7 @@ public final class Session {
         this.revokedAtHeight = shard.permissions.revokedAt(member, app);
         this.link = link;
         this.readsSlimFrames = link.level() >= FormatLevel.FOURTH;
+        this.knowsOfSteppingDown = link.level() >= FormatLevel.FIFTH;
         this.quota = shard.memoryQuotas.accountOf(app);
         this.reads = new SessionReads(this);
         this.publishHandler = new PublishHandler(this, app);

@@ -67,6 +67,7 @@ public final class Shard {
     boolean mayLackWhatItInherits;
 
     Standing standing = Standing.CATCHING_UP;
+    private boolean hasSteppedDown;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
 
@@ -118,7 +119,7 @@ public final class Shard {
             // Before the standing, or the client would settle here first.
             session.send(new ToClient.Leaving());
         }
-        session.send(new ToClient.StandingIs(standing, recovery.enacted().number()));
+        tellStanding(session);
         if (placements.grownTopicBits() != 0) {
             session.send(new ToClient.Grown(placements.grownTopicBits()));
         }
@@ -179,13 +180,12 @@ public final class Shard {
         }
     }
 
-    void onStanding(Standing changed) {
+    void onStanding(Standing changed, boolean isSteppedDown) {
         standing = changed;
+        hasSteppedDown = isSteppedDown;
         standingChanges++;
-        var reply =
-                new Reply(new ToClient.StandingIs(changed, recovery.enacted().number()));
         for (Session session : sessions) {
-            session.send(reply);
+            tellStanding(session);
             if (changed != Standing.CURRENT) {
                 session.publishHandler.refuseWaiting();
             }
@@ -193,9 +193,12 @@ public final class Shard {
     }
 
     void onRecovery() {
-        var reply =
-                new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
-        sessions.forEach(session -> session.send(reply));
+        sessions.forEach(this::tellStanding);
+    }
+
+    private void tellStanding(Session session) {
+        session.send(new ToClient.StandingIs(
+                standing, recovery.enacted().number(), hasSteppedDown && session.knowsOfSteppingDown));
     }
 
     void onGrown(String topic) {
@@ -213,13 +216,14 @@ public final class Shard {
     }
 
     /** The shard has missed announcements, so it cannot tell what it owes its clients. They will connect again. */
-    void restart(PartitionHeights latest, Standing present) {
+    void restart(PartitionHeights latest, Standing present, boolean isSteppedDown) {
         for (Session session : List.copyOf(sessions)) {
             session.drop("the node fell too far behind with its clients");
         }
         heights = latest;
         heedDecisions();
         standing = present;
+        hasSteppedDown = isSteppedDown;
         standbys.onMissed(0);
     }
 

@@ -16,6 +16,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RetiredKeyLies;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Topic;
@@ -208,6 +209,22 @@ class AddedSeatTest {
         recoveries.recoverFrom(recoveries.backUp());
         exchange.runUntil(release::isAcknowledged);
         assertThat(readAt(5)).startsWith(texts.toArray(String[]::new)).endsWith("release 4711");
+    }
+
+    @Test
+    @KnownBug("KN-42")
+    void aSecondSeatThatIsSubmittedTooSoonHaltsNoPartition() {
+        publishAndWait(3);
+        Runnable heal = exchange.network().block((_, _, message) -> proposesReleases(message));
+        addASeat();
+        exchange.runUntil(
+                () -> generationsCertifying(Catalog.GOVERNANCE_PARTITION).contains(1));
+        members.addASeat();
+        exchange.runFor(10 * SECOND);
+        heal.run();
+
+        assertThat(exchange.reaches(publish("release 4711")::isAcknowledged, 30 * SECOND))
+                .isTrue();
     }
 
     @Test

@@ -685,6 +685,10 @@ public final class Partition {
         return hasForgotten;
     }
 
+    public boolean isBehindTheGate() {
+        return isBehindTheGate;
+    }
+
     /** A replica signs nothing about a partition unless it remembers all that it has signed there before (P7). */
     public boolean maySpeak() {
         return remembersAllThatBindsIt() && isKnownToAQuorum();

@@ -7,12 +7,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
-/**
- * What a {@link Candidate} asks a member's node.
- *
- * @param isCaughtUp the candidate's own word, which is only for the operators
- * @param after the heights after which it wants batches. With none it asks for a {@link CandidateAnswer.Survey}
- */
+/** A {@link Candidate}'s word on whether it has caught up, and the heights after which it wants batches. With none it wants a survey. */
 public record CandidateQuestion(boolean isCaughtUp, List<Height> after) implements Encodable {
     public static CandidateQuestion read(ByteReader in) {
         return new CandidateQuestion(in.bool(), in.list(HistoryQuery.MAX_PARTITIONS, Height::read));

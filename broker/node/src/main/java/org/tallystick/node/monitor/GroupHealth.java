@@ -29,6 +29,11 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     static final String IF_DISKS_ARE_LOST =
             "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/guides/recovery.md.";
 
+    static final String BEHIND_THE_GATE = "partitions.behind-the-gate";
+    static final String IF_THE_GATE_IS_SHUT =
+            "The number of members has changed again before some partitions had finished the last change, so nobody may vote in those."
+                    + " No disk is at fault, and no acknowledged message is lost. Unless a node that is away has finished it there, it takes `tally recover`: see docs/guides/recovery.md.";
+
     public boolean isCertifying() {
         return isCertifyingWithin(HALTED_MILLIS);
     }
@@ -131,6 +136,13 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         if (answers.size() <= group.maxFaulty() || isSaidToBeWellUnseen()) {
             return Optional.of(
                     "Too few nodes answer to tell what is wrong. See to the other nodes, and to the way from here to their client ports.");
+        }
+        long shutOut = answers.stream()
+                .filter(node ->
+                        node.standing() == Standing.CURRENT && node.counters().getOrDefault(BEHIND_THE_GATE, 0L) > 0)
+                .count();
+        if (shutOut > group.maxFaulty()) {
+            return Optional.of(IF_THE_GATE_IS_SHUT);
         }
         long forgetful = answers.stream()
                 .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)

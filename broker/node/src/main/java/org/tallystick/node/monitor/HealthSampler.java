@@ -41,7 +41,8 @@ public final class HealthSampler {
             int awaitedRecovery,
             int unloggedRecovery,
             int partitionsFarBehind,
-            long partitionsOnALostBranch) {}
+            long partitionsOnALostBranch,
+            long partitionsBehindTheGate) {}
 
     private final int self;
     private final int seats;
@@ -92,6 +93,7 @@ public final class HealthSampler {
                 0,
                 0,
                 0,
+                0,
                 0);
         showTime("leaders.period", LeaderGauges::periodMicros);
         showTime("leaders.allowance", LeaderGauges::allowanceMicros);
@@ -100,6 +102,8 @@ public final class HealthSampler {
                 .register(meters);
         Gauge.builder("partitions.far-behind", () -> last.partitionsFarBehind).register(meters);
         Gauge.builder("partitions.on-lost-branch", () -> last.partitionsOnALostBranch)
+                .register(meters);
+        Gauge.builder(GroupHealth.BEHIND_THE_GATE, () -> last.partitionsBehindTheGate)
                 .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.enacted", () -> enactedRecovery).register(meters);
@@ -175,8 +179,11 @@ public final class HealthSampler {
         }
         if (status.voters() < quorum) {
             return Optional.of("Only " + status.voters() + " of " + members + " members can vote, and publishing needs "
-                    + quorum + ". The others are down, behind, out of room, or have hung disks or wrong clocks. "
-                    + GroupHealth.IF_DISKS_ARE_LOST);
+                    + quorum + ". "
+                    + (last.partitionsBehindTheGate > 0
+                            ? GroupHealth.IF_THE_GATE_IS_SHUT
+                            : "The others are down, behind, out of room, or have hung disks or wrong clocks. "
+                                    + GroupHealth.IF_DISKS_ARE_LOST));
         }
         if (status.longestWaitMillis() >= GroupHealth.HALTED_MILLIS) {
             return Optional.of("A publish has waited " + status.longestWaitMillis() / 1000 + " s for its certificate.");
@@ -275,7 +282,8 @@ public final class HealthSampler {
                 replica.awaitedRecovery(),
                 replica.gauges().unloggedRecovery(),
                 replica.gauges().partitionsFarBehind(),
-                replica.gauges().partitionsOnALostBranch()));
+                replica.gauges().partitionsOnALostBranch(),
+                replica.gauges().partitionsBehindTheGate()));
     }
 
     void keep(Sample sample) {

@@ -40,6 +40,15 @@ class GroupHealthTest {
     }
 
     @Test
+    void aHastyChangeOfTheSizeIsNotBlamedOnLostDisks() {
+        NodeStatus shutOut = node(17, 0, 0, Map.of("partitions.behind-the-gate", 17L));
+
+        assertThat(withSome(7, shutOut).advice().orElseThrow())
+                .contains("The number of members has changed again", "tally recover")
+                .doesNotContain("do not remember their votes");
+    }
+
+    @Test
     void nodesThatDoNotAnswerAreNotTakenForHalted() {
         for (int answers = 0; answers < 5; answers++) {
             var health = new GroupHealth(group, Collections.nCopies(answers, WELL));

@@ -79,6 +79,7 @@ class HealthSamplerTest {
                 0,
                 0,
                 3,
+                0,
                 0));
 
         assertThat(metrics.scrape())
@@ -107,6 +108,7 @@ class HealthSamplerTest {
                 3,
                 0,
                 0,
+                0,
                 0));
 
         assertThat(healthSampler.whyNotReady(healthSampler.status()))
@@ -131,7 +133,8 @@ class HealthSamplerTest {
                 0,
                 0,
                 0,
-                1));
+                1,
+                0));
 
         assertThat(healthSampler.whyNotReady(healthSampler.status()))
                 .hasValueSatisfying(why -> assertThat(why).contains("a recovery gave up"));

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -73,6 +74,15 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
                         .filter(approval -> !roster.hasLeft(approval.member()))
                         .toList());
         String objection = ofMembers.objectionIn(roster, quorumToEnact(bases, roster, group));
+        String leavers = approved.approvals().stream()
+                .filter(approval -> roster.hasLeft(approval.member()))
+                .map(approval -> roster.lastNameOf(approval.member()))
+                .collect(Collectors.joining(", "));
+        if (objection != null && !leavers.isEmpty()) {
+            return objection
+                    + ". Signers that have left the exchange since do not count, so other reporters must sign in place of "
+                    + leavers;
+        }
         return objection != null || wasSignedByAQuorum(roster, group)
                 ? objection
                 : "a recovery takes the approval of "

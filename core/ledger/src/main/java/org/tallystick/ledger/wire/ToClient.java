@@ -55,16 +55,32 @@ public sealed interface ToClient extends Encodable {
      * The first message on a connection, and sent again at each change. It marks all the answers that follow it.
      *
      * @param recovery the number of the group's last recovery that the node knows of, or 0
+     * @param hasSteppedDown it serves as if it were cut off only because it does not keep up. From level 5
      */
-    record StandingIs(Standing standing, int recovery) implements ToClient {
+    record StandingIs(Standing standing, int recovery, boolean hasSteppedDown) implements ToClient {
+        private static final int STEPPED_DOWN = 0x80;
+
+        public StandingIs(Standing standing, int recovery) {
+            this(standing, recovery, false);
+        }
+
         /** From a node that knows of no recovery. */
         public StandingIs(Standing standing) {
             this(standing, 0);
         }
 
+        private static StandingIs read(ByteReader in) {
+            int code = in.u8();
+            int ordinal = code & ~STEPPED_DOWN;
+            MalformedException.require(ordinal < Standing.values().length, "there is no such standing");
+            return new StandingIs(Standing.values()[ordinal], in.u32(), code != ordinal);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(1).u8(standing.ordinal()).u32(recovery);
+            out.u8(1)
+                    .u8(standing.ordinal() | (hasSteppedDown ? STEPPED_DOWN : 0))
+                    .u32(recovery);
         }
     }
 
@@ -481,7 +497,7 @@ public sealed interface ToClient extends Encodable {
 
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
-            case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
+            case 1 -> StandingIs.read(in);
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
             case 3 -> new Refused(PublisherId.read(in), in.u32(), in.u64(), in.oneOf(Refusal.values()));
             case 4 ->

@@ -37,7 +37,8 @@ class RecoveryAcrossALeaveTest extends ScriptedRosters {
 
     @Test
     void norIsItEnacted() {
-        assertThat(signedBy(0, 1, 2, 5).objectionToEnactingIn(four, 0)).contains("4 members");
+        assertThat(signedBy(0, 1, 2, 5).objectionToEnactingIn(four, 0))
+                .contains("4 members", "have left the exchange", "in place of " + four.lastNameOf(5));
         assertThat(signedBy(0, 1, 2, 3).objectionToEnactingIn(four, 0)).isNull();
     }
 

@@ -37,7 +37,8 @@ class EncryptionAfterALeaverTest {
             exchange.as(0, "propose member " + leaver + " rail.member").succeeded();
             exchange.as(1, "proposal approve 2").succeeded();
             exchange.as(2, "proposal approve 2").succeeded();
-            exchange.tally("roster enact 2").succeeded();
+            exchange.tally("roster enact 2").failedSaying("would stop: shared.", "--pause-topics");
+            exchange.tally("roster enact 2 --pause-topics").succeeded();
             exchange.tally("roster update latest.json").succeeded();
 
             String asNewcomer = " --authority rail.key --roster latest.json";

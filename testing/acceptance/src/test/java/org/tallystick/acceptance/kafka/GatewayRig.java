@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -34,9 +33,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
@@ -276,20 +273,10 @@ final class GatewayRig implements AutoCloseable {
         for (int member = 0; member < exchange.roster().members().size(); member++) {
             try (TallyClient its = TallyClient.connect(
                     profile, ClientOptions.DEFAULT.withRequestTimeout(PATIENCE).withOnlyMember(member))) {
-                until("member " + member + " had trimmed", () -> isTrimmed(its, partition, upToOffset));
+                until(
+                        "member " + member + " had trimmed",
+                        () -> its.span(partition).join().start().nextOffset() == upToOffset);
             }
-        }
-    }
-
-    /** A member that has stepped down for want of CPU says for a moment that it cannot answer. */
-    private static boolean isTrimmed(TallyClient ofOneMember, TopicPartition partition, long upToOffset) {
-        try {
-            return ofOneMember.span(partition).join().start().nextOffset() == upToOffset;
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof ClientException refusal && refusal.failure() == Failure.UNAVAILABLE) {
-                return false;
-            }
-            throw e;
         }
     }
 

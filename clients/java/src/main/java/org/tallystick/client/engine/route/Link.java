@@ -113,6 +113,7 @@ public final class Link implements Network.Receiver {
 
     private @Nullable Runnable onNextPart;
     private @Nullable Standing standing;
+    private boolean hasSteppedDown;
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
     private long unsettledAtMicros = Long.MIN_VALUE / 2;
@@ -162,6 +163,11 @@ public final class Link implements Network.Receiver {
     /** Null until the connection is open. */
     public @Nullable Standing standing() {
         return standing;
+    }
+
+    /** True if the member serves as one that is cut off, but only because it does not keep up. The others are then likely to be well. */
+    boolean hasSteppedDown() {
+        return hasSteppedDown;
     }
 
     /** The group's last recovery, on this member's bare word. */
@@ -472,12 +478,13 @@ public final class Link implements Network.Receiver {
                     if (scheduler.now() - catchingUpAtMicros > TIMEOUT_MICROS) {
                         unsettledAtMicros = scheduler.now();
                     }
-                    if (news.standing() == Standing.CATCHING_UP) {
+                    if (news.standing() == Standing.CATCHING_UP || news.hasSteppedDown()) {
                         catchingUpAtMicros = scheduler.now();
                     }
                     changedAtMicros = scheduler.now();
                 }
                 standing = news.standing();
+                hasSteppedDown = standing == Standing.CUT_OFF && news.hasSteppedDown();
                 recovery = news.recovery();
                 recoveryShown = 0;
                 unsent.forEach(this::send);
