@@ -234,8 +234,7 @@ public final class Simulation {
         }
         awaitingVoters.forEach(StandingAudit::begin);
         withSecrets(RandomSecrets::listEnoughReaders);
-        // A seat that is yet to be added may raise the quorum, and a leaver may be among those that are left.
-        if (dice.nextBoolean() && !(has(Variant.RESIZES) && rosterChanges != null && rosterChanges.isUnderWay())) {
+        if (dice.nextBoolean()) {
             groups.forEach(this::leaveABareQuorum);
         }
         allowForExpiry();
@@ -409,9 +408,8 @@ public final class Simulation {
         }
     }
 
-    /** A recovery may lose the proposal, which the simulator cannot take back. */
     private void addASeat(RandomRosterChanges members) {
-        if (!has(Variant.LOSSES) && dice.nextBoolean()) {
+        if (dice.nextBoolean()) {
             members.addASeatForACandidate(dice.anyScale(World.SECOND, 30 * World.SECOND));
         } else {
             members.addASeat();
@@ -765,12 +763,16 @@ public final class Simulation {
                 >= exchange.context().quorum();
     }
 
-    /** Those that can be spared stay down, so that nothing can wait for their return. */
+    /** Those that can be spared stay down, so that nothing can wait for their return. A member that is about to leave is none of the quorum, and a larger one needs the newcomer. */
     private void leaveABareQuorum(SimulatedExchange group) {
         List<SimulatedMachine> sound = dice.shuffled(group.honest()).stream()
                 .filter(machine -> !machine.storage().isImpaired())
+                .filter(machine -> group.context().checker().honestMembers().isStaying(machine.member()))
                 .toList();
         if (group.honest().stream().noneMatch(machine -> machine.storage().mayNeedAWitness())) {
+            if (has(Variant.RESIZES) && rosterChanges != null && rosterChanges.isUnderWay()) {
+                world.record(Milestone.BARE_QUORUM_IN_A_CHANGE, "members");
+            }
             sound.stream().skip(exchange.context().quorum()).forEach(SimulatedMachine::cutPower);
         }
     }

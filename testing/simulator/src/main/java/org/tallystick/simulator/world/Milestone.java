@@ -57,6 +57,7 @@ public enum Milestone {
     READERS_CHANGED,
     TOPIC_GROWN,
     CANDIDATE_CAUGHT_UP,
+    BARE_QUORUM_IN_A_CHANGE,
     SEAT_ADDED,
     MEMBER_LEFT,
     LIAR_LEFT,
