@@ -69,7 +69,9 @@ final class GroupRun implements Runnable {
                 candidacy.run(config, () -> isAskedToStop);
                 return config;
             }
+            NodeConfig lookedUp = Preflight.awaitAddresses(config, () -> isAskedToStop);
             node = start(config, kept.isPresent());
+            config = lookedUp;
         } catch (DepartedException e) {
             Farewell.tell(e.seat(), e.keys(), () -> isAskedToStop);
             refusal = e;
@@ -105,11 +107,7 @@ final class GroupRun implements Runnable {
 
     /** Returns null if it is asked to stop first. */
     private @Nullable Node start(NodeConfig config, boolean wasRunning) throws InterruptedException {
-        while (true) {
-            Preflight.awaitAddresses(config, () -> isAskedToStop);
-            if (isAskedToStop) {
-                return null;
-            }
+        while (!isAskedToStop) {
             try {
                 return starter.apply(config);
             } catch (ConfigException e) {
@@ -125,6 +123,7 @@ final class GroupRun implements Runnable {
                 Thread.sleep(RETRY_GAP);
             }
         }
+        return null;
     }
 
     private void serve(Node node, Duration handOverLimit) throws InterruptedException {

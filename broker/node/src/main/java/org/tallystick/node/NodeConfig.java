@@ -152,7 +152,7 @@ public record NodeConfig(
                 clientListen.equals(AS_PROPOSED) ? listed.clientAddress() : clientListen);
     }
 
-    private NodeConfig with(Seat next, Address forPeers, Address forClients) {
+    NodeConfig with(Seat next, Address forPeers, Address forClients) {
         return new NodeConfig(
                 file,
                 rosterFile,
@@ -272,7 +272,7 @@ public record NodeConfig(
         boolean isCandidate = in.flag("joining") && !roster.memberNames().contains(in.text("member"));
         var seat = new Seat(grown, group, isCandidate ? roster.members().size() : in.member("member", roster));
         HeldKeys inUse = isCandidate ? HeldKeys.in(files.keys()) : listedKeys(in, files, seat);
-        if (isCandidate) {
+        if (in.flag("joining")) {
             GroupFiles.requireNoKeyLeftOut(in);
         }
         NodeEntry listed = isCandidate

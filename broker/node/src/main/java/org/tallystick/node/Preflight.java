@@ -216,13 +216,16 @@ public final class Preflight {
     /**
      * Returns once this machine has the addresses to listen on. After a power cut a node may start before its name server or its
      * network does, and one that gave up would stay down.
+     *
+     * @return the configuration with numbers for those names, so that no later start of the group needs a name server
      */
-    static void awaitAddresses(NodeConfig config, BooleanSupplier isCalledOff) throws InterruptedException {
+    static NodeConfig awaitAddresses(NodeConfig config, BooleanSupplier isCalledOff) throws InterruptedException {
         for (long attempt = 0; !isCalledOff.getAsBoolean(); attempt++) {
             try {
-                requireOwn("peerListen", config.peerListen());
-                requireOwn("clientListen", config.clientListen());
-                return;
+                return config.with(
+                        config.seat(),
+                        requireOwn("peerListen", config.peerListen()),
+                        requireOwn("clientListen", config.clientListen()));
             } catch (ConfigException notYet) {
                 if (attempt % 60 == 0) {
                     LOG.warn("The node has not started, and keeps trying. {}", notYet.getMessage());
@@ -230,15 +233,18 @@ public final class Preflight {
                 Thread.sleep(Duration.ofSeconds(1));
             }
         }
+        return config;
     }
 
-    /** On any free port, since the node itself may be holding its own. */
-    private static void requireOwn(String setting, Address address) {
+    /** On any free port, since the node itself may be holding its own. Returns it with a number for its name. */
+    private static Address requireOwn(String setting, Address address) {
         if (address.equals(NodeConfig.AS_PROPOSED)) {
-            return;
+            return address;
         }
         try {
-            new ServerSocket(0, 1, InetAddress.getByName(address.host())).close();
+            InetAddress host = InetAddress.getByName(address.host());
+            new ServerSocket(0, 1, host).close();
+            return new Address(host.getHostAddress(), address.port());
         } catch (IOException e) {
             throw new ConfigException(
                     "This machine cannot listen on " + address + ": " + e.getMessage() + ". If others reach it through"

@@ -157,6 +157,12 @@ class HostedGroupsTest {
 
         assertThatThrownBy(() -> Preflight.check(List.of(files.configFile(0))))
                 .hasMessageContainingAll("added groups [3]", "\"charters\"");
+
+        Path file = files.configFile(0);
+        Files.writeString(file, Files.readString(file).replace("railway", "customs"));
+        assertThatThrownBy(() -> Preflight.check(List.of(file)))
+                .as("also if it first starts once it has its seat")
+                .hasMessageContaining("added groups [3]");
     }
 
     @Test

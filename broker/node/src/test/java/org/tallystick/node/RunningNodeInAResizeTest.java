@@ -6,9 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ import org.tallystick.node.local.Founding;
 @Timeout(180)
 class RunningNodeInAResizeTest {
     private final BlockingQueue<Node> startsOfTheLeaver = new LinkedBlockingQueue<>();
-    private final AtomicInteger startsAmongFour = new AtomicInteger();
+    private final List<String> hostsAmongFour = new CopyOnWriteArrayList<>();
     private final AtomicBoolean hasLostAPort = new AtomicBoolean();
 
     @Test
@@ -33,6 +33,10 @@ class RunningNodeInAResizeTest {
         ExchangeFolder files = Founding.onLoopback(folder, 5);
         Roster later = ProvenChanges.first(files, SeatChange.leaving(1, 0));
         NodeConfig leaver = NodeConfig.read(files.configFile(0));
+        Path named = files.configFile(1);
+        int port = files.roster().group(0).node(1).peerAddress().port();
+        Files.writeString(
+                named, Files.readString(named).replaceFirst("\\{", "{ \"peerListen\": \"localhost:" + port + "\","));
         List<GroupRun> runs = IntStream.range(0, 4)
                 .mapToObj(member ->
                         new GroupRun(() -> NodeConfig.read(files.configFile(member)), this::start, (_, _) -> {}))
@@ -53,11 +57,12 @@ class RunningNodeInAResizeTest {
 
             threads.getFirst().join();
             assertThat(runs.getFirst().refusal()).hasMessageContaining("has left the exchange");
-            while (startsAmongFour.get() < 3) {
+            while (hostsAmongFour.size() < 3) {
                 assertThat(runs.subList(1, 4)).allMatch(run -> run.refusal() == null);
                 Thread.sleep(10);
             }
             assertThat(hasLostAPort).isTrue();
+            assertThat(hostsAmongFour).as("no name is looked up again").containsOnly("127.0.0.1");
         } finally {
             runs.forEach(GroupRun::askToStop);
             for (Thread thread : threads) {
@@ -73,7 +78,7 @@ class RunningNodeInAResizeTest {
         }
         Node node = Node.start(config, Interceptors.DIRECT, (_, _) -> {});
         if (isAmongFour) {
-            startsAmongFour.incrementAndGet();
+            hostsAmongFour.add(config.peerListen().host());
         } else if (config.seat().member() == 0) {
             startsOfTheLeaver.add(node);
         }

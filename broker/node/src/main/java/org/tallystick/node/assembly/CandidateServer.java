@@ -30,6 +30,7 @@ public final class CandidateServer {
     private final HistoryServer history;
     private final BooleanSupplier isCurrent;
     private final MeterRegistry meters;
+    private boolean hasGauges;
     private long heightSeen;
     private long nextLookAt = Long.MIN_VALUE;
     private volatile List<NodeEntry> approved = List.of();
@@ -57,8 +58,9 @@ public final class CandidateServer {
                     .approvedSeatsAt(platform.dateMillis())
                     .flatMap(change -> Stream.ofNullable(change.nodeIn(seat.groupId())))
                     .toList();
-            if (!approved.isEmpty()) {
-                // Only an exchange that grows has this series. To register it again does nothing.
+            if (!approved.isEmpty() && !hasGauges) {
+                // Only an exchange that grows has these series.
+                hasGauges = true;
                 Gauge.builder("roster.candidate-caught-up", () -> isCandidateCaughtUp() ? 1 : 0)
                         .register(meters);
                 Gauge.builder("roster.candidate-reached", () -> platform.nowMicros() < reachedUntil ? 1 : 0)
