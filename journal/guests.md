@@ -66,7 +66,7 @@ On real nodes of the previous release, a guest's handshake is refused as malform
 
 ## What is left
 
-- After a recovery, a guest's client never learns that it lies long past, since the excerpt has no plans. So it goes on treating a missing position as one that may have been lost.
+- After a recovery, a guest's client never learns that it lies long past, since the excerpt has no plans. So it goes on treating a missing position as one that may have been lost. [KN-49](bugs/bug-kn-49.md) has since mended that.
 - A guest cannot draw further publisher rows from its member's stock, and the gateway assumes the least budget for it.
 - `tally lag` by a full app does not look into guests' registers, and the console does not show grants.
 - A guest's two topics stay after its revocation, until a quorum deletes them.

@@ -876,3 +876,4 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-26](bug-kn-26.md) | KN-26, REV-315: diagnoses named the wrong cause or the wrong page |
 | [bug-kn-33](bug-kn-33.md) | KN-33: removing a member stopped publishing to the encrypted topics that it could read |
 | [bug-kn-42](bug-kn-42.md) | KN-42: a second change of the size that comes too soon halts partitions (open) |
+| [bug-kn-49](bug-kn-49.md) | KN-49: after a recovery, a guest without a position could never again start at the end |

@@ -9,10 +9,12 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GuestRights;
 import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.RecoveryLog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.LevelRule;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
@@ -23,15 +25,16 @@ import org.tallystick.ledger.roster.Roster;
  */
 final class Permissions {
     /** The catalog after one batch, as far as it keeps no history of its own. */
-    record LogState(long height, long grownAtHeight, int recovery, Roster roster, boolean hasUnplacedTopics) {
-        static LogState of(Catalog catalog) {
+    record LogState(long height, long grownAtHeight, int recovery, Roster roster, boolean hasUnplacedTopics, List<RecoveryLog.Dated> recoveries) {
+        static LogState of(Catalog catalog, List<RecoveryLog.Dated> recoveries) {
             long height = catalog.head().height();
             return new LogState(
                     height,
                     catalog.placements().lastGrowthUpTo(height),
                     catalog.recovery(),
                     catalog.roster(),
-                    catalog.hasUnplacedTopics());
+                    catalog.hasUnplacedTopics(),
+ LevelRule.EXCERPTS_DATE_RECOVERIES.holdsAt(catalog.level()) ? recoveries : List.of());
         }
     }
 
@@ -42,11 +45,13 @@ final class Permissions {
     private volatile boolean isAllOpen = true;
     private volatile int level;
     private volatile LogState state;
+    private List<RecoveryLog.Dated> recoveries = List.of();
+    private int recoveryRecordsSeen;
 
     Permissions(Catalog catalog, Supplier<Roster> latestRoster) {
         revocations = catalog.revocations();
         guests = catalog.guests();
-        state = LogState.of(catalog);
+        state = stateOf(catalog);
         level = levelOf(catalog);
         this.latestRoster = latestRoster;
     }
@@ -64,7 +69,7 @@ final class Permissions {
         if (catalog.revisedAtHeight() > 0) {
             isAllOpen = false;
         }
-        state = LogState.of(catalog);
+        state = stateOf(catalog);
     }
 
     /**
@@ -96,6 +101,14 @@ final class Permissions {
     /** An empty log counts as one of the latest level, but a rebuilt node has yet to learn its exchange's. */
     private static int levelOf(Catalog catalog) {
         return catalog.head().height() == 0 ? FormatLevel.FIRST : catalog.level();
+    }
+
+    private LogState stateOf(Catalog catalog) {
+        if (recoveryRecordsSeen < catalog.recoveries().records()) {
+            recoveryRecordsSeen = catalog.recoveries().records();
+            recoveries = catalog.recoveries().lastOfEachGroup();
+        }
+        return LogState.of(catalog, recoveries);
     }
 
     LogState state() {

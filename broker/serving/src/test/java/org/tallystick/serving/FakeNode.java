@@ -21,6 +21,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.Digest;
@@ -32,11 +33,14 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GuestExcerpt;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
@@ -259,6 +263,36 @@ final class FakeNode implements ServingHost, ShardThread {
     void enact(Change change) {
         var motion = new Motion(0, governance.size(), Retention.UNLIMITED, "", List.of(change));
         govern(bank, OpenMotion.sign(seat.roster().exchange(), authorities.getFirst(), motion));
+    }
+
+    App newGuest(String name) {
+        var keys = PrivateKeys.generate(random);
+        var id = new AppId(0, name, keys.publicKeys(), 1L << 50);
+        return new App(keys, Credential.issue(seat.roster().exchange(), authorities.getFirst(), id));
+    }
+
+    /** Logs a recovery's plan, with so many of a quorum's signatures true. */
+    void record(int group, int number, int trueSignatures) {
+        Digest none = new Digest(0, 0, 0, 0);
+        List<Integer> signers = List.of(0, 1, 2);
+        var plan = new RecoveryPlan(
+                group,
+                number,
+                signers.stream().map(member -> new RecoveryPlan.Reporter(member, 1, none)).toList(),
+                none,
+                0,
+                List.of());
+        govern(bank, new ApprovedRecovery(
+                plan,
+                signers.stream()
+                        .map(member -> ApprovedRecovery.Approval.sign(
+                                seat.roster().exchange(), authorities.get(member < trueSignatures ? member : 3), member, plan))
+                        .toList()));
+    }
+
+    /** What a guest's client makes of an excerpt. */
+    Catalog catalogOf(GuestExcerpt excerpt) {
+        return Catalog.of(ByteReader.decode(excerpt.encode(), GuestExcerpt::read), 0, List.of(), latest, 0);
     }
 
     void govern(App app, Encodable command) {

@@ -93,6 +93,7 @@ public final class Catalog implements EndedRows.Decisions {
         var catalog = new Catalog(roster, new ShownPlacements(proofs, excerpt.grownAtHeight()));
         catalog.head = new ChainHead(GOVERNANCE_PARTITION, height, 0, 0, height, MerkleTree.leafHash(excerpt));
         catalog.topicTable.show(excerpt.topics(), excerpt.recovery());
+        catalog.recoveries.show(excerpt.recoveries());
         excerpt.topics()
                 .forEach(topic -> catalog.publisherRules.setBudget(topic.name(), PublisherRules.LEAST_USUAL_BUDGET, 0));
         for (GuestExcerpt.Revocation one : excerpt.revocations()) {

@@ -19,6 +19,7 @@ import org.tallystick.ledger.roster.Names;
  * @param topics those in which it has a right, by name. Their lists name the guest, or nobody
  * @param revocations its own if it is revoked, and otherwise those of other credentials with its name, oldest first
  * @param charters of all added groups
+ * @param recoveries from level 5, each group's last that has been recorded. A saved position may be lost only for a while after one
  */
 public record GuestExcerpt(
         boolean isExpired,
@@ -26,8 +27,11 @@ public record GuestExcerpt(
         long grownAtHeight,
         List<Topic> topics,
         List<Revocation> revocations,
-        List<Charter> charters)
+        List<Charter> charters,
+        List<RecoveryLog.Dated> recoveries)
         implements Encodable {
+    private static final int EXPIRED = 1;
+    private static final int HAS_RECOVERIES = 2;
 
     /** Those that are granted, and the two for its registers. */
     public static final int MAX_TOPICS = GuestRights.MAX_TOPICS_OF_A_GUEST + 2;
@@ -48,21 +52,31 @@ public record GuestExcerpt(
         topics = List.copyOf(topics);
         revocations = List.copyOf(revocations);
         charters = List.copyOf(charters);
+        recoveries = List.copyOf(recoveries);
     }
 
     /** What one member's word is good for: the topics, whose placements it must prove. */
     public GuestExcerpt withTopicsOnly() {
-        return new GuestExcerpt(false, recovery, 0, topics, List.of(), List.of());
+        return new GuestExcerpt(false, recovery, 0, topics, List.of(), List.of(), List.of());
     }
 
     public static GuestExcerpt read(ByteReader in) {
-        return new GuestExcerpt(
-                in.bool(),
+        int flags = in.u8();
+        MalformedException.require(flags <= (EXPIRED | HAS_RECOVERIES), "an excerpt has an unknown flag");
+        var excerpt = new GuestExcerpt(
+                (flags & EXPIRED) != 0,
                 in.u32(),
                 in.u64(),
                 in.list(MAX_TOPICS, GuestExcerpt::readTopic),
                 in.list(Integer.MAX_VALUE, Revocation::read),
-                in.list(Integer.MAX_VALUE, Charter::read));
+                in.list(Integer.MAX_VALUE, Charter::read),
+                (flags & HAS_RECOVERIES) != 0 ? in.list(Integer.MAX_VALUE, RecoveryLog.Dated::read) : List.of());
+        MalformedException.require(flags == excerpt.flags(), "an excerpt has an empty list of recoveries");
+        return excerpt;
+    }
+
+    private int flags() {
+        return (isExpired ? EXPIRED : 0) | (recoveries.isEmpty() ? 0 : HAS_RECOVERIES);
     }
 
     private static Topic readTopic(ByteReader in) {
@@ -101,7 +115,7 @@ public record GuestExcerpt(
 
     @Override
     public void write(ByteWriter out) {
-        out.bool(isExpired).u32(recovery).i64(grownAtHeight).u32(topics.size());
+        out.u8(flags()).u32(recovery).i64(grownAtHeight).u32(topics.size());
         for (Topic topic : topics) {
             out.list(topic.placements()).i64(topic.createdAtHeight()).put(topic.retention());
             out.bool(topic.checksSignatures()).bool(topic.isCompacted());
@@ -109,5 +123,8 @@ public record GuestExcerpt(
             out.put(topic.access().publishers()).put(topic.access().readers());
         }
         out.list(revocations).list(charters);
+        if (!recoveries.isEmpty()) {
+            out.list(recoveries);
+        }
     }
 }

@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
@@ -24,6 +28,18 @@ import org.tallystick.ledger.roster.Roster;
 public final class RecoveryLog {
     /** Of one sender's records that the keys of their time have not all signed, so many are tried with retired keys. */
     private static final int MAX_COSTLY_RECORDS = 8;
+
+    /** When the plan of a group's recovery was put in the log. */
+    public record Dated(int group, int number, long loggedAtMillis) implements Encodable {
+        static Dated read(ByteReader in) {
+            return new Dated(in.u16(), in.u32(), in.u64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u16(group).u32(number).i64(loggedAtMillis);
+        }
+    }
 
     /** A member's authority has an account apart from its apps, so that a stolen app cannot use that up. */
     private record Sender(String member, boolean isCourier) {}
@@ -79,8 +95,27 @@ public final class RecoveryLog {
 
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Sender, Account> accounts = new HashMap<>();
+    private List<Dated> shown = List.of();
 
     RecoveryLog() {}
+
+    /** All that a guest knows of this log. */
+    void show(List<Dated> last) {
+        shown = last;
+    }
+
+    /** By rising group, the recovery with the highest number. */
+    public List<Dated> lastOfEachGroup() {
+        var last = new TreeMap<Integer, Dated>();
+        dated(plan -> true)
+                .forEach(next -> last.merge(next.group, next, (one, other) -> other.number > one.number ? other : one));
+        return List.copyOf(last.values());
+    }
+
+    private Stream<Dated> dated(Predicate<RecoveryPlan> isWanted) {
+        return listed(isWanted)
+                .map(entry -> new Dated(entry.recovery.plan().group(), entry.recovery.plan().number(), entry.timeMillis));
+    }
 
     /** In the order of the log. */
     public List<ApprovedRecovery> all() {
@@ -98,8 +133,10 @@ public final class RecoveryLog {
 
     /** The certified time of the first such record. */
     public Optional<Long> loggedAtMillis(int group, int number) {
-        return listed(plan -> plan.group() == group && plan.number() == number)
-                .map(entry -> entry.timeMillis)
+        return Stream.concat(
+                        shown.stream().filter(one -> one.group == group && one.number == number),
+                        dated(plan -> plan.group() == group && plan.number() == number))
+                .map(Dated::loggedAtMillis)
                 .findFirst();
     }
 

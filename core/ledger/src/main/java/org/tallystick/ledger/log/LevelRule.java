@@ -66,6 +66,9 @@ public enum LevelRule {
     /** When a topic passes to a member, the grants that its guests could not use there end. */
     HEIRS_LOSE_VOID_GRANTS(FormatLevel.FIFTH),
 
+    /** A guest's excerpt says when each group's last recovery was recorded. */
+    EXCERPTS_DATE_RECOVERIES(FormatLevel.FIFTH),
+
     /** An encrypted topic keeps its partitions in a secret order. */
     SECRET_ORDER_OF_PARTITIONS(FormatLevel.FOURTH),
 

@@ -32,6 +32,7 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.GuestExcerpt;
 import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.RecoveryLog;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Authorship;
@@ -111,7 +112,7 @@ final class SeededValues {
                                 new Access(of(AppSet.class), AppSet.NOBODY),
                                 false)),
                         List.of(of(GuestExcerpt.Revocation.class)),
-                        List.of(of(Charter.class)));
+                        List.of(of(Charter.class)), List.of(new RecoveryLog.Dated(5, 6, 7)));
             case "Excerpt" ->
                 new ToClient.Excerpt(
                         1,

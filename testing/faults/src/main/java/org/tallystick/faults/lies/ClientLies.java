@@ -209,7 +209,7 @@ final class ClientLies extends LieFamily {
                 new ToClient.Excerpt(
                         shown.id(),
                         1L << 40,
-                        new GuestExcerpt(!omits, 0, 0, List.of(), List.of(), List.of()),
+                        new GuestExcerpt(!omits, 0, 0, List.of(), List.of(), List.of(), List.of()),
                         null,
                         List.of(),
                         false);
