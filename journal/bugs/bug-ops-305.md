@@ -15,6 +15,6 @@
 
 **What remains.** If only an object store holds such a topic, `sign` shows the `LOSS` in the governance log, but `rescue` does not write its messages. No folder then shows which partitions the lost decisions placed.
 
-**Test.** `FoldersHandedInTest#theGovernanceLogInAnotherGroupsOldFoldersIsKept`, `#decisionsThatAnotherGroupsBatchesNameAreALossOfGroupZero` and `#aBackupOfSeveralGroupsMayLackOne`.
+**Test.** `FoldersHandedInTest#theGovernanceLogInAnotherGroupsOldFoldersIsKept`, `#decisionsThatAnotherGroupsBatchesNameAreALossOfGroupZero`, `#aTopicOfAnotherGroupThatLosesItsCreationIsRescued` and `#aBackupOfSeveralGroupsMayLackOne`.
 
 **Cost.** Each old folder is opened once more.

@@ -20,6 +20,8 @@
 - An old folder that could not be opened showed neither a `PROBLEM` nor a `LOSS`. The supply now says so, and its member must be named.
 - Batches for which only retired keys vouch made `sign` refuse if a report claimed them, and were dropped in silence from `--from`. Their member must now be named in both cases.
 
+A third case came up on reading the fix. A member that set its folder aside and then reported from a backup owed no supply, so nothing asked for that folder. Its report now says that it needs one.
+
 **The trap.** An old folder can hold a branch that an earlier recovery gave up. Its lock ranks below all that was certified since, as it does in a report, and the claims of a topic that such a recovery lost are left out like its batches.
 
 **A wrong guess** was that a lock needs only its own folder's last range. A member's folders share one chain in the planner, so a newer backup may have led past that head already. A lock now counts once any supplied certificate leads to it.

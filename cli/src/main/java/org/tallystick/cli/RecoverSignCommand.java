@@ -200,7 +200,7 @@ final class RecoverSignCommand implements Callable<Integer> {
             String others = SafeText.memberNames(
                     roster, silent.stream().filter(member -> member != signer).toList());
             throw new CommandException(
-                    "Nothing was signed, because these have reported from empty data folders, from backups and cold history, or"
+                    "Nothing was signed, because these have reported from empty data folders, from backups and cold history, beside a folder that was set aside, or"
                             + " below format level 4, where a report does not show that, and have not supplied since: "
                             + SafeText.memberNames(roster, silent)
                             + ". An old folder may hold the only copy of messages, which the plan would lose unseen."

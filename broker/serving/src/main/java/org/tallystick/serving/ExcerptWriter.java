@@ -72,8 +72,8 @@ final class ExcerptWriter {
                 ? List.of(new GuestExcerpt.Revocation(
                         new Revoke(member, app.name(), app.keys().signing()), revokedAt, 0))
                 : permissions.guests().revocationsOf(member, app.name(), height);
-        var excerpt =
-                new GuestExcerpt(isExpired, state.recovery(), state.grownAtHeight(), topics, revocations, charters, state.recoveries());
+        var excerpt = new GuestExcerpt(
+                isExpired, state.recovery(), state.grownAtHeight(), topics, revocations, charters, state.recoveries());
         return new ToClient.Excerpt(
                 query.id(), height, excerpt, topics.isEmpty() ? null : stating, paths, possiblyStale);
     }

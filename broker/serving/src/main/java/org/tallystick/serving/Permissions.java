@@ -25,7 +25,13 @@ import org.tallystick.ledger.roster.Roster;
  */
 final class Permissions {
     /** The catalog after one batch, as far as it keeps no history of its own. */
-    record LogState(long height, long grownAtHeight, int recovery, Roster roster, boolean hasUnplacedTopics, List<RecoveryLog.Dated> recoveries) {
+    record LogState(
+            long height,
+            long grownAtHeight,
+            int recovery,
+            Roster roster,
+            boolean hasUnplacedTopics,
+            List<RecoveryLog.Dated> recoveries) {
         static LogState of(Catalog catalog, List<RecoveryLog.Dated> recoveries) {
             long height = catalog.head().height();
             return new LogState(
@@ -34,7 +40,7 @@ final class Permissions {
                     catalog.recovery(),
                     catalog.roster(),
                     catalog.hasUnplacedTopics(),
- LevelRule.EXCERPTS_DATE_RECOVERIES.holdsAt(catalog.level()) ? recoveries : List.of());
+                    LevelRule.EXCERPTS_DATE_RECOVERIES.holdsAt(catalog.level()) ? recoveries : List.of());
         }
     }
 

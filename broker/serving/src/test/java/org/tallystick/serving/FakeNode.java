@@ -278,16 +278,23 @@ final class FakeNode implements ServingHost, ShardThread {
         var plan = new RecoveryPlan(
                 group,
                 number,
-                signers.stream().map(member -> new RecoveryPlan.Reporter(member, 1, none)).toList(),
+                signers.stream()
+                        .map(member -> new RecoveryPlan.Reporter(member, 1, none))
+                        .toList(),
                 none,
                 0,
                 List.of());
-        govern(bank, new ApprovedRecovery(
-                plan,
-                signers.stream()
-                        .map(member -> ApprovedRecovery.Approval.sign(
-                                seat.roster().exchange(), authorities.get(member < trueSignatures ? member : 3), member, plan))
-                        .toList()));
+        govern(
+                bank,
+                new ApprovedRecovery(
+                        plan,
+                        signers.stream()
+                                .map(member -> ApprovedRecovery.Approval.sign(
+                                        seat.roster().exchange(),
+                                        authorities.get(member < trueSignatures ? member : 3),
+                                        member,
+                                        plan))
+                                .toList()));
     }
 
     /** What a guest's client makes of an excerpt. */

@@ -49,7 +49,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
  * @param holes what it cannot read below its heads, or below the end of its cold history. This is its bare word too
  * @param approved the signatures of {@code enacted}, if the node has them
- * @param restsOnColdHistory from level 4, whether its folder was empty or restored, and has taken what its object store holds
+ * @param needsASupply from level 4, whether it may say less than its member holds: in a folder that was set aside, or in its store
  */
 public record NodeReport(
         int group,
@@ -63,7 +63,7 @@ public record NodeReport(
         List<QuorumProof> unreadable,
         List<HeightSpan> holes,
         @Nullable ApprovedRecovery approved,
-        boolean restsOnColdHistory)
+        boolean needsASupply)
         implements Encodable {
     static final int MAX_HOLES_PER_PARTITION = 16;
 
@@ -263,7 +263,7 @@ public record NodeReport(
         if (approved != null) {
             out.put(approved);
         }
-        if (restsOnColdHistory) {
+        if (needsASupply) {
             out.bool(true);
         }
     }

@@ -89,8 +89,10 @@ public final class NodeRecovery {
             List<Integer> cutOff = new SetAsideHistory(store, seat, folder).addTo(replica);
             NodeReport made = replica.report(number, config.keys().signing(), System.currentTimeMillis())
                     .report();
-            NodeReport.WithSignature signed = (hasCold && state.hasAmnesia()
-                            ? OwedSupplies.restingOnColdHistory(made)
+            boolean hasAnOldFolder = OldFolder.allOf(config, List.of(), notes).stream()
+                    .anyMatch(old -> !old.isDoneWith(made.enacted().number()));
+            NodeReport.WithSignature signed = (hasAnOldFolder || (hasCold && state.hasAmnesia())
+                            ? OwedSupplies.needingASupply(made)
                             : made)
                     .signedBy(config.keys().signing(), seat.roster().exchange());
             new ReportMark(config).set(number);

@@ -12,7 +12,7 @@ final class OwedSupplies {
 
     /** Below level 4 an empty folder that has taken cold history looks like any other. */
     static boolean isOwedFor(NodeReport report) {
-        return report.restsOnColdHistory() || !showsFourthLevel(report);
+        return report.needsASupply() || !showsFourthLevel(report);
     }
 
     /** Unless one does, other members may run a release that cannot read the newer parts of reports and supplies. */
@@ -23,8 +23,8 @@ final class OwedSupplies {
                                 claim.head().header().level()));
     }
 
-    /** The report of an empty or restored folder that has taken cold history. */
-    static NodeReport restingOnColdHistory(NodeReport report) {
+    /** The report of an empty or restored folder that has taken cold history, or of any beside one that was set aside. */
+    static NodeReport needingASupply(NodeReport report) {
         return new NodeReport(
                 report.group(),
                 report.member(),

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,13 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.storage.Store;
 
 /** A recovery keeps all that any folder holds, however that is handed in. */
@@ -47,7 +53,7 @@ class FoldersHandedInTest {
         SET_ASIDE_AFTER_THE_SUPPLIES
     }
 
-    /** Each folder has certificates up to some height, in blocks of its own, and may have a lock beyond. */
+    /** Each folder has certificates up to some height, in blocks of its own, and may have a lock beyond. A view lasts four batches. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void howeverTheFoldersOfACrashAreDealtOutThePlanKeepsTheirHighestLocks(int seed) throws IOException {
@@ -117,13 +123,13 @@ class FoldersHandedInTest {
             int locked = certified + dice.nextInt(3);
             for (int from = 0, to; from < certified; from = to) {
                 to = Math.min(certified, from + 1 + dice.nextInt(4));
-                records.addAll(exchange.proven(Phase.ATTEST, 0, all.subList(from, to)));
+                records.addAll(exchange.proven(Phase.ATTEST, to / 4, all.subList(from, to)));
             }
             if (locked > certified) {
-                records.addAll(exchange.proven(Phase.PREPARE, 0, all.subList(certified, locked)));
+                records.addAll(exchange.proven(Phase.PREPARE, locked / 4, all.subList(certified, locked)));
             }
             if (locked > 0) {
-                highest.merge(partition, Leaf.of(0, all.get(locked - 1)), (a, b) -> b.outranks(a) ? b : a);
+                highest.merge(partition, Leaf.of(locked / 4, all.get(locked - 1)), (a, b) -> b.outranks(a) ? b : a);
             }
         }
         exchange.store(member, group, records);
@@ -290,6 +296,62 @@ class FoldersHandedInTest {
         exchange.supply(3, 1, backup);
 
         assertThat(exchange.review(0).losses()).containsExactly(new RecoveryPlan.Loss(LOG, 0, 7));
+    }
+
+    @Test
+    void aTopicOfAnotherGroupThatLosesItsCreationIsRescued() throws IOException {
+        exchange.certify(3, 1, exchange.creationOfATopicIn(1));
+        List<Batch> messages = exchange.log(1, PARTITION, 3, 2);
+        exchange.certify(3, 1, messages);
+        exchange.reportAll(0);
+        exchange.reportAll(1);
+        exchange.supply(3, 1);
+        exchange.sign(0);
+        exchange.sign(1);
+
+        var found = new ArrayList<Rescue.Found>();
+        new Rescue(exchange.configOf(3, 1), exchange.folder(1), exchange.notes::add)
+                .writeTo(sinkInto(found), List.of());
+
+        assertThat(found)
+                .map(Rescue.Found::batch)
+                .containsExactlyElementsOf(messages.stream().map(Batch::header).toList());
+    }
+
+    @Test
+    void aMemberThatReportsFromABackupBesideAFolderThatItHasSetAsideMustSupply() throws IOException {
+        exchange.certify(3, 0, log);
+        exchange.setAside(3, 0);
+        exchange.certify(3, 0, log.subList(0, 2));
+        exchange.certify(2, 0, log.subList(0, 2));
+
+        exchange.reportAll(0);
+
+        assertThat(exchange.review(0).emptiedWithoutASupply()).contains(3).doesNotContain(2);
+    }
+
+    @Test
+    void anOldFolderForWhichOnlyRetiredKeysVouchIsAProblemOfItsMember() throws IOException {
+        exchange.certify(3, 1, exchange.log(1, PARTITION, 2, 0));
+        Path backup = exchange.moveAway(3, 1);
+        exchange.reportAll(1);
+        exchange.supply(3, 1, backup);
+        Roster roster = exchange.files.roster();
+        for (int voter = 0; voter < 3; voter++) {
+            NodeEntry old = roster.group(1).node(voter);
+            var renewed = new NodeEntry(
+                    PrivateKeys.generate(new Random(100 + voter)).publicKeys(), old.peerAddress(), old.clientAddress());
+            var change = new SeatChange(
+                    voter + 1, voter, roster.members().get(voter), false, List.of(new SeatChange.Node(1, renewed)));
+            roster = roster.with(new Amendment(change, voter + 1, null));
+        }
+        Roster latest = roster;
+
+        var review = new RecoveryReview(exchange.folder(1), _ -> latest, 3, Map.of(), List.of(), false);
+
+        assertThat(review.partitions()).isZero();
+        assertThat(review.shortcomings().get(3)).contains("only retired keys");
+        assertThat(review.mayNameItself(3)).isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.tallystick.node.recovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,16 +17,23 @@ import java.util.stream.Stream;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Bundle;
@@ -64,20 +72,48 @@ final class MadeUpFolders {
     }
 
     List<Batch> after(ChainHead parent, int group, int length, long namedGovernance, String text) {
-        Digest exchange = files.roster().exchange();
-        var credential = Credential.issue(exchange, files.authority(0), new AppId(0, "app", APP.publicKeys()));
         var batches = new ArrayList<Batch>();
         for (ChainHead head = parent;
                 batches.size() < length;
                 head = batches.getLast().head()) {
-            var records = Records.of(List.of(("." + text + head.height()).getBytes(UTF_8)));
-            var header = new SliceHeader(
-                    new PublisherId(credential.app(), 0), head.partition(), 0, head.height(), 1, records.root());
-            Authorship signed = Authorship.sign(exchange, credential, APP.signing(), List.of(header))
-                    .getFirst();
-            batches.add(Batch.after(head, group, 0, 1, namedGovernance, List.of(new Slice(header, signed, records))));
+            batches.add(batchAfter(head, group, namedGovernance, ("." + text + head.height()).getBytes(UTF_8)));
         }
         return batches;
+    }
+
+    private Batch batchAfter(ChainHead head, int group, long namedGovernance, byte[] record) {
+        Digest exchange = files.roster().exchange();
+        var credential = Credential.issue(exchange, files.authority(0), new AppId(0, "app", APP.publicKeys()));
+        var records = Records.of(List.of(record));
+        var header = new SliceHeader(
+                new PublisherId(credential.app(), 0), head.partition(), 0, head.height(), 1, records.root());
+        Authorship signed = Authorship.sign(exchange, credential, APP.signing(), List.of(header))
+                .getFirst();
+        return Batch.after(head, group, 0, 1, namedGovernance, List.of(new Slice(header, signed, records)));
+    }
+
+    /** A governance log that creates a topic with the partition ID 1 in that group, and places it. */
+    List<Batch> creationOfATopicIn(int group) {
+        ChainHead genesis = ChainHead.genesis(files.roster().exchange(), Catalog.GOVERNANCE_PARTITION);
+        Batch creation = batchAfter(
+                genesis,
+                0,
+                0,
+                new CreateTopic("customs.new", 1)
+                        .inGroups(List.of(group))
+                        .ownedBy("customs")
+                        .encode());
+        var catalog = new Catalog(files.roster());
+        catalog.apply(creation, (_, objection) -> fail(objection));
+        LogSummary summary = LogSummary.empty(genesis);
+        summary.add(creation);
+        var rows = new SequenceTable(List.of());
+        rows.add(creation);
+        Checkpoint bare = summary.checkpointAt(2, creation.head(), rows, Retention.FOREVER, RowRemoval.NONE);
+        Batch placing = Batch.checkpointAfter(
+                creation.head(), 0, 0, 2, 0, catalog.placements().stateIn(bare, 1));
+        assertThat(catalog.apply(placing)).singleElement().matches(placed -> placed.covers(1));
+        return List.of(creation, placing);
     }
 
     /** The records by which a node takes these batches under one proof. */

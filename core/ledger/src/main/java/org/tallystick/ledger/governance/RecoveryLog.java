@@ -114,7 +114,8 @@ public final class RecoveryLog {
 
     private Stream<Dated> dated(Predicate<RecoveryPlan> isWanted) {
         return listed(isWanted)
-                .map(entry -> new Dated(entry.recovery.plan().group(), entry.recovery.plan().number(), entry.timeMillis));
+                .map(entry -> new Dated(
+                        entry.recovery.plan().group(), entry.recovery.plan().number(), entry.timeMillis));
     }
 
     /** In the order of the log. */

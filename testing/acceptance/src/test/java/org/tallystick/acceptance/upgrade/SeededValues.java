@@ -112,7 +112,8 @@ final class SeededValues {
                                 new Access(of(AppSet.class), AppSet.NOBODY),
                                 false)),
                         List.of(of(GuestExcerpt.Revocation.class)),
-                        List.of(of(Charter.class)), List.of(new RecoveryLog.Dated(5, 6, 7)));
+                        List.of(of(Charter.class)),
+                        List.of(new RecoveryLog.Dated(5, 6, 7)));
             case "Excerpt" ->
                 new ToClient.Excerpt(
                         1,
