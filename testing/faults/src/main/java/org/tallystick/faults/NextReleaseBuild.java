@@ -29,7 +29,7 @@ public final class NextReleaseBuild {
     }
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevel", "int LATEST = FOURTH;", "int LATEST = " + LEVEL + ";"),
+            new Edit("FormatLevel", "int LATEST = FIFTH;", "int LATEST = " + LEVEL + ";"),
             new Edit("VersionGauges", "VersionGauges.class.getPackage().getImplementationVersion()", "\"next\""),
 
             // Signed: by the batch's own level, its chain hash covers a further byte.
@@ -56,7 +56,7 @@ public final class NextReleaseBuild {
                     }"""),
             Edit.after("PackedBatch", "int levelAndEpoch = VarLongs.readUpTo(in, Integer.MAX_VALUE);", """
                     MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < org.tallystick.ledger.log.FormatLevel.LATEST || in.u8() == 4, "a byte is missing");"""),
-            new Edit("FolderStamp", "int VERSION = 14;", "int VERSION = 15;"));
+            new Edit("FolderStamp", "int VERSION = 15;", "int VERSION = 16;"));
 
     private NextReleaseBuild() {}
 

@@ -477,17 +477,17 @@ class DecisionsTest {
 
     @Test
     void aNewLevelTakesEveryMemberAndHoldsFromTheEndOfThatBatch() {
-        level = FormatLevel.THIRD;
-        Motion motion = propose(CUSTOMS, new SetLevel(4, false));
+        level = FormatLevel.FOURTH;
+        Motion motion = propose(CUSTOMS, new SetLevel(5, false));
         approve(motion, 1, 2, 3, 4, 5);
-        assertThat(catalog.level()).isEqualTo(3);
+        assertThat(catalog.level()).isEqualTo(4);
 
         approve(motion, 6);
 
         long height = catalog.head().height();
-        assertThat(catalog.levelFor(1, height - 1)).isEqualTo(3);
-        assertThat(catalog.levelFor(1, height)).isEqualTo(4);
-        assertThat(catalog.levelFor(Catalog.GOVERNANCE_PARTITION, height - 1)).isEqualTo(4);
+        assertThat(catalog.levelFor(1, height - 1)).isEqualTo(4);
+        assertThat(catalog.levelFor(1, height)).isEqualTo(5);
+        assertThat(catalog.levelFor(Catalog.GOVERNANCE_PARTITION, height - 1)).isEqualTo(5);
     }
 
     @Test
