@@ -201,7 +201,7 @@ def upgrade(rig: Rig, rate: int = 160, recovers: int = 1, clean: int = 0) -> Ver
     rig.must("verify", "receipts", "--roster", rig.roster)
     rig.must("audit", "before.export", "--roster", rig.roster)
     status = rig.must("status")
-    rig.expect("U1", all(re.search(rf"^\s*{name} .* 3 \(ready for 4", status, re.M) for name in rig.names), status)
+    rig.expect("U1", all(re.search(rf"^\s*{name} .* 4 \(ready for 5", status, re.M) for name in rig.names), status)
     await_acks(rig, 4)
     rig.bad_disks({restored: "old"})  # A backup that the previous release wrote.
     rig.bad_disks({m: "empty" for m in pick(rig, F)}, with_all=True)

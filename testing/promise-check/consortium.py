@@ -1,4 +1,4 @@
-"""The brief's seven members with everything at once, and their upgrade from the previous release to level 4."""
+"""The brief's seven members with everything at once, and their upgrade from the previous release to level 5."""
 import json, re, shutil
 from pathlib import Path
 from time import sleep
@@ -142,7 +142,7 @@ def upgrade_nodes(rig: Rig) -> None:
         if turn in (2, 4, 6):
             suffer(rig, steps.pop())
     restart(rig, order[0], rig.checkout)
-    expect_level(rig, 3)
+    expect_level(rig, 4)
 
 
 def upgrade_apps(rig: Rig, rate: int) -> None:
@@ -160,11 +160,11 @@ def upgrade_apps(rig: Rig, rate: int) -> None:
     rig.client("hop", "hop", who=7000, topics="long.*|short|kafka")
     start_keepers(rig, 1)
     await_acks(rig, 4)
-    rig.expect("U10", is_ready(rig), "`tally status` does not show that every node is ready for level 4")
+    rig.expect("U10", is_ready(rig), "`tally status` does not show that every node is ready for level 5")
 
 
 def is_ready(rig: Rig) -> bool:
-    return len(re.findall(r" 3 \(ready for 4\)", rig.must("status"))) == len(ALL)
+    return len(re.findall(r" 4 \(ready for 5\)", rig.must("status"))) == len(ALL)
 
 
 def levels(rig: Rig, rate: int = 160, lying: int = 1) -> Verdict:
@@ -184,11 +184,11 @@ def levels(rig: Rig, rate: int = 160, lying: int = 1) -> Verdict:
     upgrade_nodes(rig)
     upgrade_apps(rig, rate)
     rig.snapshot(restored := rig.random.choice(rig.honest()))
-    rig.decide(rig.random.sample(ALL, len(ALL)), "level", 4)
+    rig.decide(rig.random.sample(ALL, len(ALL)), "level", 5)
     await_acks(rig, 17)
     rig.bad_disks({restored: "old"}, with_all=True)  # A backup from before the vote.
     rig.await_well()
-    expect_level(rig, 4)
+    expect_level(rig, 5)
     rig.lie(["tamper", "equivocate"] if lying else [])
     dismiss(rig, leaver, "nowhere")
     rig.lie([])

@@ -45,7 +45,7 @@ class LevelFourSamplesTest {
                             .succeeded()
                             .lines())
                     .isEqualTo(releases(0, 9));
-            sample.tally("audit " + BOOKINGS).succeeded();
+            sample.tally("audit --topic " + BOOKINGS).succeeded();
             sample.tally("export " + BOOKINGS + " --partition 0 --out renewed.export")
                     .succeeded();
             OldFoldersTest.bothVerifiersAccept(sample, "guest-receipts/" + BOOKINGS + "-0-2.receipt", "renewed.export");
