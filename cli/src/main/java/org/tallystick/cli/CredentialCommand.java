@@ -19,6 +19,7 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
@@ -279,6 +280,12 @@ final class CredentialCommand {
             }
             if (!isReplaced) {
                 warnOfOldKeys(catalog, member);
+                if (app.equals(Courier.NAME)
+                        && !catalog.keys().announcementsOf(member).isEmpty()) {
+                    System.err.println(
+                            "If a release before 0.5.0 issued that credential, it holds your member's secret, which a revocation does not take back."
+                                    + " See \"Topics and profiles of earlier releases\" in docs/guides/encryption.md.");
+                }
             }
             return List.of(new Revoke(member, app, chosen, isReplaced));
         });

@@ -111,7 +111,7 @@ final class GovernanceOptions {
         Roster roster = roster();
         ClientProfile courier = courierIn(roster);
         return profile.connect(courier.withKeyring(
-                keyring.issue(key, roster, courier.credential().app())));
+                keyring.withSecrets(key, roster, courier.credential().app())));
     }
 
     /** Opens the log. Close it again. */

@@ -47,6 +47,13 @@ final class KeyringOptions {
         return parseKeys(trusted);
     }
 
+    /** For a command's own connection, which ends with it. */
+    TopicKeyring withSecrets(SigningKey present, Roster roster, AppId app) {
+        return TopicKeyring.withSecrets(roster.exchange(), authorities(present, roster, app.member()), app)
+                .trusting(trusted());
+    }
+
+    /** For a file. */
     TopicKeyring issue(SigningKey present, Roster roster, AppId app) {
         return TopicKeyring.issue(roster.exchange(), authorities(present, roster, app.member()), app)
                 .trusting(trusted());

@@ -39,7 +39,7 @@ final class SealedLines {
     static ClientProfile readerWith(SigningKey authority, int member, Roster roster, KeyringOptions keyring) {
         ClientProfile courier = ClientProfile.issue(roster, member, authority, Courier.NAME);
         return courier.withKeyring(
-                keyring.issue(authority, roster, courier.credential().app()));
+                keyring.withSecrets(authority, roster, courier.credential().app()));
     }
 
     /** Puts the content in place of the sealed record, if it can. */

@@ -172,7 +172,7 @@ public final class Governance {
 
     /**
      * Gives one of the member's encrypted topics a new key, for these readers. They can open its whole history, and no others can open
-     * what is sealed with that key. It takes no vote. Connect as the member's courier.
+     * what is sealed with that key. It takes no vote. Connect as the member's courier, with a profile from {@code ClientProfile.issue}.
      */
     public CompletableFuture<Topic> setReaders(String topic, AppSet readers) {
         return client.call(() -> driver.engine.encryption().setReaders(topic, readers));

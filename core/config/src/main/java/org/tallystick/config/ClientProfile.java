@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
@@ -55,7 +56,10 @@ public record ClientProfile(
         this(roster, keys, credential, home, TopicKeyring.EMPTY);
     }
 
-    /** Makes fresh keys for an app of {@code member}, and a credential for them. Its home is that member. */
+    /**
+     * Makes fresh keys for an app of {@code member}, and a credential for them. Its home is that member. The {@link Courier} gets the
+     * member's secret, with which it states a topic's readers, so keep that profile in the process that has the authority key.
+     */
     public static ClientProfile issue(Roster roster, int member, SigningKey authority, String appName) {
         var keys = PrivateKeys.generate(RANDOM);
         var app = new AppId(member, appName, keys.publicKeys());
@@ -64,7 +68,9 @@ public record ClientProfile(
                 keys,
                 Credential.issue(roster, authority, app),
                 member,
-                TopicKeyring.issue(roster.exchange(), List.of(authority), app));
+                Courier.is(app)
+                        ? TopicKeyring.withSecrets(roster.exchange(), List.of(authority), app)
+                        : TopicKeyring.issue(roster.exchange(), List.of(authority), app));
     }
 
     /** The same for a guest, which gets no pass for the keys of encrypted topics. */

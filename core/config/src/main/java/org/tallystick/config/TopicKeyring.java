@@ -12,7 +12,6 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
-import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.KeyPass;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Member;
@@ -21,8 +20,8 @@ import org.tallystick.ledger.roster.Member;
  * What an app holds for encrypted topics. It comes with the app's credential, and never from the exchange.
  *
  * @param pass with which nodes hand it keys
- * @param wrappedSecrets its member's secrets, wrapped for the app's own agreement key, in hexadecimal. Empty but for a {@link Courier},
- *     or a profile of an earlier release
+ * @param wrappedSecrets its member's secrets, wrapped for the app's own agreement key, in hexadecimal. Empty but in the authority's
+ *     own process, or a profile of an earlier release
  * @param trustedAuthorities authority keys that are known, by other means than a quorum's word, to be their members' own
  * @param secretTopics the topics that the app refuses unless they are encrypted. Of those that cover a name, the longest counts
  * @param memory where it keeps what it learns
@@ -50,14 +49,12 @@ public record TopicKeyring(
         return new TopicKeyring(pass, wrappedSecrets, Set.of(), List.of(), KeyMemory.NONE);
     }
 
-    /** With a pass from each of these authority keys. A courier gets their secrets, since it states the readers in the authority's name. */
+    /** With a pass from each of these authority keys, and no secret, whatever the app is named. */
     public static TopicKeyring issue(Digest exchange, List<SigningKey> authorities, AppId app) {
-        return Courier.is(app)
-                ? withSecrets(exchange, authorities, app)
-                : holding(KeyPass.issue(exchange, authorities, app), "");
+        return holding(KeyPass.issue(exchange, authorities, app), "");
     }
 
-    /** Such an app needs no node's help, and no revocation takes anything from it. */
+    /** For a process that holds these authority keys anyway. Never store it: it needs no node's help, and no revocation takes anything from it. */
     public static TopicKeyring withSecrets(Digest exchange, List<SigningKey> authorities, AppId app) {
         byte[] secrets = MemberSecret.join(
                 NodeSecrets.of(exchange, authorities, Set.of()).secrets());

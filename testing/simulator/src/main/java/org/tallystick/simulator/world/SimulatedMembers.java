@@ -12,6 +12,7 @@ import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
@@ -188,7 +189,7 @@ public final class SimulatedMembers {
         }
         List<SigningKey> authority = List.of(authority(id.member()));
         boolean isOfAnEarlierRelease = id.name().hashCode() % 4 == 0;
-        return (isOfAnEarlierRelease
+        return (isOfAnEarlierRelease || Courier.is(id)
                         ? TopicKeyring.withSecrets(roster.exchange(), authority, id)
                         : TopicKeyring.issue(roster.exchange(), authority, id))
                 .rememberingIn(app.memory);
