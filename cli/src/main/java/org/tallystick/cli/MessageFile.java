@@ -12,8 +12,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +39,11 @@ final class MessageFile {
             "valueBase64",
             MessageLines.UNDECODABLE);
 
-    /** What no spreadsheet takes for a formula, a number, a date or a truth value. */
-    private static final Pattern STAYS_TEXT = Pattern.compile(
-            "(?i)(?!(true|false)\\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}*\\W*\\d)[\\p{L}\\[{<]");
+    /**
+     * What ends a cell or a row in some locale: list separators other than the comma, controls and line ends. Quotes are no guard, since
+     * a spreadsheet that expects another separator does not see them at the start of a cell.
+     */
+    private static final Pattern BREAK = Pattern.compile("[;\\x{60c}\\x{61b}\\p{Cc}\\p{Zl}\\p{Zp}]");
 
     private final OutputStream out;
     private final boolean isCsv;
@@ -108,10 +112,7 @@ final class MessageFile {
                 json.put(
                         "publisher",
                         message.member() + "/" + message.publisher().app().name());
-                String row = COLUMNS.stream()
-                        .map(column -> cell(column, json.path(column)))
-                        .collect(Collectors.joining(",", "", "\r\n"));
-                out().write(row.getBytes(StandardCharsets.UTF_8));
+                out().write(row(json).getBytes(StandardCharsets.UTF_8));
             } else {
                 out().write(MessageLines.JSON.writeValueAsBytes(json));
                 out().write('\n');
@@ -128,8 +129,22 @@ final class MessageFile {
         }
     }
 
-    /** Text that a spreadsheet might act on gets an apostrophe in front. So does text that begins with one, so taking one away is exact. */
-    static String cell(String column, JsonNode value) {
+    /** One line of CSV. A key or value that has to be shown with escapes is also given exactly, in its Base64 column. */
+    static String row(ObjectNode message) {
+        ObjectNode cells = message.objectNode().setAll(message);
+        for (String column : List.of("key", "value")) {
+            String text = message.path(column).asText();
+            if (BREAK.matcher(text).find()) {
+                cells.put(column + "Base64", text.getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        return COLUMNS.stream()
+                .map(column -> cell(column, cells.path(column)))
+                .collect(Collectors.joining(",", "", "\r\n"));
+    }
+
+    /** All text gets an apostrophe in front, since any word may be a date or a truth value in some language. */
+    private static String cell(String column, JsonNode value) {
         if (value.isNull() || value.isMissingNode()) {
             return "";
         }
@@ -137,8 +152,20 @@ final class MessageFile {
         if (value.isNumber() || value.isBoolean() || column.equals("time")) {
             return text;
         }
-        boolean isSafe = text.isEmpty() || STAYS_TEXT.matcher(text).lookingAt();
-        return (isSafe ? "\"" : "\"'") + text.replace("\"", "\"\"") + "\"";
+        String unbroken = BREAK.matcher(text)
+                .replaceAll(
+                        found -> Matcher.quoteReplacement(escapeOf(found.group().charAt(0))));
+        return (text.isEmpty() ? "\"" : "\"'") + unbroken.replace("\"", "\"\"") + "\"";
+    }
+
+    /** As in JSON, so the headers stay JSON with the same meaning. */
+    private static String escapeOf(char character) {
+        return switch (character) {
+            case '\n' -> "\\n";
+            case '\r' -> "\\r";
+            case '\t' -> "\\t";
+            default -> "\\u" + HexFormat.of().toHexDigits(character);
+        };
     }
 
     String summary() {

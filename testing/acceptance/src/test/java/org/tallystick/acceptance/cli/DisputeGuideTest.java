@@ -102,7 +102,8 @@ class DisputeGuideTest {
                 .contains("WHOLE  case/quarter: 5 messages of customs.payments", "WHOLE  case/secrets: 2");
         assertThat(Files.readString(folder.resolve("quarter.csv")))
                 .hasLineCount(6)
-                .contains(",\"'=cmd|", ",\"'007\",", ",\"says \"\"so\"\", twice\",", "\"customs/desk\",\"PAY-0777\"");
+                .contains(
+                        ",\"'=cmd|", ",\"'007\",", ",\"'says \"\"so\"\", twice\",", "\"'customs/desk\",\"'PAY-0777\"");
         assertThat(valuesIn("secrets.jsonl")).containsExactly("one secret", "another");
     }
 
