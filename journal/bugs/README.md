@@ -877,3 +877,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-33](bug-kn-33.md) | KN-33: removing a member stopped publishing to the encrypted topics that it could read |
 | [bug-kn-42](bug-kn-42.md) | KN-42: a second change of the size that comes too soon halts partitions (open) |
 | [bug-kn-49](bug-kn-49.md) | KN-49: after a recovery, a guest without a position could never again start at the end |
+| [bug-ops-2403](bug-ops-2403.md) | OPS-2403: the submitting machine's credential held its member's secret |
+| [bug-ops-2402](bug-ops-2402.md) | OPS-2402: a folder that was forged with retired keys was `SOUND` |
+| [bug-rev-303](bug-rev-303.md) | REV-303: `anchor` reported success for a stamp that a recovery had lost |
+| [bug-proof-305](bug-proof-305.md) | PROOF-305, REV-311: `anchor` called true receipts expired or forged |
+| [bug-proof-302](bug-proof-302.md) | PROOF-302, SPEC-302: a message's text became a formula in the CSV |

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.audit.AnchorFetcher;
+import org.tallystick.client.audit.Anchoring;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -34,8 +35,10 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.ArchiveStamp;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -46,7 +49,7 @@ import org.tallystick.ledger.trust.RosterProof;
 
 /**
  * Gives each file a {@link Renewal} under the present keys. A file keeps its first stamp for good, since the governance log can always
- * prove that again. One without a stamp gets one only while it is conclusive. A verifier would not count any other.
+ * prove that again, unless a recovery has lost it. One without a stamp in the log gets one only while it is conclusive. A verifier would not count any other.
  */
 final class ArchiveRenewal {
     private record Unstamped(Path file, Digest leaf) {}
@@ -60,7 +63,7 @@ final class ArchiveRenewal {
     private final Roster roster;
     private final RosterProof keys;
     private final AnchorFetcher anchors;
-    private final Map<Digest, CertifiedRange> freshStamps = new HashMap<>();
+    private final Map<Digest, Optional<CertifiedRange>> freshStamps = new HashMap<>();
     private final Queue<Unstamped> unstamped = new ConcurrentLinkedQueue<>();
     private final AtomicInteger renewed = new AtomicInteger();
     private final AtomicInteger refused = new AtomicInteger();
@@ -106,11 +109,16 @@ final class ArchiveRenewal {
     }
 
     private void examine(Path file) throws IOException, InterruptedException, InvalidProofException {
+        boolean isStampLost = false;
         try (var in = open(file)) {
             Renewal old = Renewal.readFrom(in);
             if (old != null) {
-                var fresh = new Renewal(keys, old.path(), freshened(old.stamp()));
-                if (valid(fresh.judge(in, roster, ProofFiles.Listener.NONE)).isConclusive() && fresh.counts(roster)) {
+                Optional<CertifiedRange> logged = freshened(old.stamp());
+                isStampLost = logged.isEmpty();
+                var fresh = new Renewal(keys, old.path(), logged.orElse(old.stamp()));
+                if (valid(fresh.judge(in, roster, ProofFiles.Listener.NONE)).isConclusive()
+                        && fresh.counts(roster)
+                        && !isStampLost) {
                     if (!Arrays.equals(fresh.encode(), old.encode())) {
                         rewrite(file, fresh);
                     }
@@ -118,6 +126,11 @@ final class ArchiveRenewal {
                     return;
                 }
             }
+        }
+        if (isStampLost) {
+            System.err.println(
+                    "tally: " + SafeText.printable(file)
+                            + " needs a new stamp. The governance log does not hold its old one, which a recovery may have lost.");
         }
         Renewal.Subject subject = subjectOf(file);
         if (!valid(subject.verdict()).isConclusive()) {
@@ -129,40 +142,70 @@ final class ArchiveRenewal {
         unstamped.add(new Unstamped(file, subject.leaf()));
     }
 
-    /** Many files share a stamp. One that a recovery has lost, or that thieves have made, stays as it is. */
-    private synchronized CertifiedRange freshened(CertifiedRange stamp) throws InterruptedException {
-        QuorumProof certificate = stamp.certificate();
-        BatchHeader vouching = certificate.anchor() == null
+    /** Many files share a stamp. Empty for one that a recovery has lost, or that thieves have made. */
+    private synchronized Optional<CertifiedRange> freshened(CertifiedRange stamp) throws InterruptedException {
+        Digest name = MerkleTree.leafHash(stamp);
+        Optional<CertifiedRange> known = freshStamps.get(name);
+        if (known != null) {
+            return known;
+        }
+        CertifiedRange logged = anchors.governanceFrom(stamp.first()).orElse(null);
+        Optional<CertifiedRange> fresh =
+                logged == null ? Optional.empty() : Optional.of(underThePresentKeys(stamp, logged));
+        freshStamps.put(name, fresh);
+        return fresh;
+    }
+
+    /** A member serves a batch only with a conclusive certificate, so the stamp counts even if no checkpoint is shown. */
+    private CertifiedRange underThePresentKeys(CertifiedRange stamp, CertifiedRange logged)
+            throws InterruptedException {
+        Anchor anchor = stamp.certificate().anchor();
+        BatchHeader vouching = anchor == null
                 ? stamp.last().header()
-                : certificate.anchor().checkpoint().batch().header();
-        if (vouching.epoch() >= roster.epoch()) {
+                : anchor.checkpoint().batch().header();
+        if (vouching.epoch() >= roster.epoch()
+                && stamp.last().hash().equals(logged.last().hash())) {
             return stamp;
         }
-        Digest name = MerkleTree.leafHash(stamp);
-        CertifiedRange fresh = freshStamps.get(name);
-        if (fresh == null) {
-            fresh = new CertifiedRange(
-                    stamp.batches(),
-                    anchors.anchored(certificate, GroupTree.ROOT).orElse(certificate));
-            freshStamps.put(name, fresh);
+        return new CertifiedRange(
+                logged.batches(),
+                anchors.anchored(logged.certificate(), GroupTree.ROOT).orElse(logged.certificate()));
+    }
+
+    /** Says why the log has not made a file conclusive. Only a quorum's denial casts doubt on the file. */
+    private static InvalidProofException unproven(Anchoring answer, String topic) {
+        String why;
+        if (answer == Anchoring.Missing.DENIED) {
+            why =
+                    "a quorum shows that the log does not hold its messages. A recovery has lost them, they have expired, or it is forged";
+        } else if (answer == Anchoring.Missing.REFUSED) {
+            why = "this app may not read " + topic
+                    + ", so the members prove nothing of it. Run `tally anchor` as an app that may";
+        } else {
+            why =
+                    "too few members have answered, or they have yet to certify it under the present keys. Run `tally anchor` again";
         }
-        return fresh;
+        return new InvalidProofException("it rests on retired keys, and " + why);
+    }
+
+    private static void requireSamePlace(Placement claimed, PlacementProof logged) throws InvalidProofException {
+        InvalidProofException.check(
+                logged.placement().equals(claimed),
+                "it rests on retired keys, and the governance log has another topic of that name. A recovery has lost its own, or it is forged");
     }
 
     /** Replaces the file by one that the certified log makes conclusive. */
     private void proveFromTheLog(Path file, FileVerdict verdict)
             throws IOException, InterruptedException, InvalidProofException {
-        var hopeless = new InvalidProofException(
-                "it rests on retired keys, and the log cannot prove it. Its messages have expired, or it is forged");
         if (verdict instanceof FileVerdict.WithReceipt of) {
             Receipt old = of.receipt();
             QuorumProof certificate = old.proof().batch().certificate();
-            Receipt fresh = old.provenBy(
-                    anchors.anchored(certificate, old.group()).orElse(certificate),
-                    client.placementOf(old.topicPartition()).join(),
-                    roster);
+            PlacementProof placement = client.placementOf(old.topicPartition()).join();
+            requireSamePlace(old.provenance().placement(), placement);
+            Anchoring answer = anchors.anchored(certificate, old.group());
+            Receipt fresh = old.provenBy(answer.orElse(certificate), placement, roster);
             if (!ProofFiles.check(fresh.encode(), roster).isConclusive()) {
-                throw hopeless;
+                throw unproven(answer, old.topicPartition().topic());
             }
             AtomicFile.write(file, out -> out.write(fresh.encode()), AtomicFile.FOR_ALL);
         } else if (verdict instanceof FileVerdict.OfExport of) {
@@ -170,11 +213,11 @@ final class ArchiveRenewal {
             PlacementProof placement = client.placementOf(new TopicPartition(
                             of.placement().topic(), of.placement().indexOf(partition)))
                     .join();
-            Optional<QuorumProof> anchored = anchors.anchored(
+            requireSamePlace(of.placement(), placement);
+            Anchoring anchored = anchors.anchored(
                     of.extent().certificate(), of.extent().first().group());
-            if (!placement.placement().equals(of.placement())
-                    || (anchored.isEmpty() && !of.extent().isConclusive())) {
-                throw hopeless;
+            if (anchored instanceof Anchoring.Missing && !of.extent().isConclusive()) {
+                throw unproven(anchored, of.placement().topic());
             }
             AtomicFile.Filler copy = out -> {
                 try (var in = originalOf(file)) {
@@ -215,8 +258,9 @@ final class ArchiveRenewal {
 
     private void stamp(List<Unstamped> files) throws InterruptedException {
         var tree = new MerkleTree(files.stream().map(Unstamped::leaf).toList());
-        CertifiedRange stamp = anchors.governanceAt(
-                client.governance().stamp(new ArchiveStamp(tree.root())).join());
+        long height = client.governance().stamp(new ArchiveStamp(tree.root())).join();
+        // An auditor gives up on a member that has once been silent, and a quorum has just answered.
+        CertifiedRange stamp = client.auditor().anchors(new AuditReport()).governanceAt(height);
         if (stamp.last().epoch() != roster.epoch() || client.roster().epoch() != roster.epoch()) {
             throw new CommandException("The roster changed meanwhile, so not every file was renewed. Run it again.");
         }

@@ -168,7 +168,9 @@ final class AuditCommand implements Callable<Integer> {
     private int conclude(String what, String ifSound) {
         AuditReport.Summary summary = report.summary();
         boolean isSound = summary.problemCount() == 0;
-        System.out.println(SafeText.printable((isSound ? "SOUND  " : "NOT SOUND  ") + what));
+        boolean isConclusive = summary.inconclusiveLogs() == 0;
+        String heading = !isSound ? "NOT SOUND  " : isConclusive ? "SOUND  " : "NOT CONCLUSIVE  ";
+        System.out.println(SafeText.printable(heading + what));
         summary.problems().stream().sorted().forEach(problem -> System.out.println("  " + SafeText.printable(problem)));
         if (summary.problemCount() > summary.problems().size()) {
             System.out.println("  And "
@@ -183,13 +185,13 @@ final class AuditCommand implements Callable<Integer> {
         if (summary.unsignedRecords() > 0) {
             System.out.println(VerdictText.unsigned(summary.unsignedRecords()));
         }
-        if (summary.inconclusiveLogs() > 0) {
+        if (!isConclusive) {
             System.out.println(
                     "In " + SafeText.count(summary.inconclusiveLogs(), "partition") + ": " + VerdictText.RETIRED_KEYS);
         }
-        if (isSound) {
+        if (isSound && isConclusive) {
             System.out.println(ifSound);
         }
-        return isSound ? 0 : 1;
+        return !isSound ? 1 : isConclusive ? 0 : FileChecker.NOT_CONCLUSIVE;
     }
 }

@@ -121,7 +121,7 @@ final class ProposalCommand {
     }
 
     @Command(description = "Check the whole history of decisions against the founding roster.")
-    void verify(
+    int verify(
             @Option(
                             names = "--out",
                             paramLabel = "FILE",
@@ -136,22 +136,23 @@ final class ProposalCommand {
         }
         if (copy != null) {
             GovernanceLogFile.Verdict verdict = GovernanceLogFile.verify(copy, governance.roster());
-            print(verdict.audit(), System.currentTimeMillis());
             if (!verdict.isConclusive()) {
-                System.out.println(VerdictText.RETIRED_KEYS);
+                System.out.println(VerdictText.RETIRED_KEYS + "\n");
             }
-        } else {
-            try (TallyClient client = governance.connect()) {
-                QueryResult<List<CertifiedRange>> history =
-                        client.governance().history().join();
-                GovernanceAudit audit = GovernanceAudit.of(client.roster(), history.value());
-                // A copy would keep no trace of the doubt.
-                if (out != null && !history.possiblyStale()) {
-                    GovernanceLogFile.write(out, client.roster(), history.value());
-                }
-                print(audit, new GovernanceSource.Online(client).dateMillis());
-                GovernanceSource.failIfInDoubt(history.possiblyStale());
+            print(verdict.audit(), System.currentTimeMillis());
+            return verdict.isConclusive() ? 0 : FileChecker.NOT_CONCLUSIVE;
+        }
+        try (TallyClient client = governance.connect()) {
+            QueryResult<List<CertifiedRange>> history =
+                    client.governance().history().join();
+            GovernanceAudit audit = GovernanceAudit.of(client.roster(), history.value());
+            // A copy would keep no trace of the doubt.
+            if (out != null && !history.possiblyStale()) {
+                GovernanceLogFile.write(out, client.roster(), history.value());
             }
+            print(audit, new GovernanceSource.Online(client).dateMillis());
+            GovernanceSource.failIfInDoubt(history.possiblyStale());
+            return 0;
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -302,11 +303,19 @@ public final class Auditor {
 
     /** Each member's latest checkpoint that keys in use have certified and no recovery has lost. Ask for the {@link #provenHead} first. */
     List<ToClient.LatestCheckpoint> checkpointsOf(AuditedLog log, long provenHeight, AuditReport report) {
+        return checkpointsOf(log, provenHeight, report, refusal -> {});
+    }
+
+    List<ToClient.LatestCheckpoint> checkpointsOf(
+            AuditedLog log, long provenHeight, AuditReport report, Consumer<QueryError> onRefusal) {
         var found = new ArrayList<ToClient.LatestCheckpoint>();
         for (int member : membersFor(log)) {
             try {
-                if (await(log, member, id -> new ToNode.CheckpointQuery(id, log.partition(), provenHeight))
-                                instanceof ToClient.LatestCheckpoint latest
+                ToClient answer =
+                        await(log, member, id -> new ToNode.CheckpointQuery(id, log.partition(), provenHeight));
+                if (answer instanceof ToClient.Failed failed) {
+                    onRefusal.accept(failed.problem());
+                } else if (answer instanceof ToClient.LatestCheckpoint latest
                         && latest.proof() != null
                         && !mayBeLost(log, latest.proof().batch().certificate())) {
                     log.checkHolds(latest.proof().batch().header());
