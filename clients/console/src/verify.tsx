@@ -2,15 +2,8 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import {
-  examine,
-  type Examination,
-  Invalid,
-  missingFrom,
-  readRoster,
-  type Roster,
-} from "../../verifier-js/src/index.js";
-import { count } from "./format.js";
+import { Invalid, isLeftOutOfAFolder, judgeHandover, readRoster, type Roster } from "../../verifier-js/src/index.js";
+import { Summary } from "./handover.js";
 import { visible } from "./payload.js";
 import { VerdictCard } from "./verdict.js";
 
@@ -24,7 +17,7 @@ export interface KnownRoster {
 
 interface Proof {
   name: string;
-  bytes: Uint8Array;
+  contents: Uint8Array;
 }
 
 /** What the last drop brought. A roster stays until another is chosen. */
@@ -49,16 +42,23 @@ async function read(files: File[], isRoster: boolean): Promise<Drops> {
     try {
       const bytes = new Uint8Array(await file.arrayBuffer());
       if (isRoster) drops.roster = { roster: readRoster(new TextDecoder().decode(bytes)), origin: visible(file.name) };
-      else if (file.name.endsWith(".export.keys")) continue;
-      else if (!isJson(file)) drops.proofs.push({ name: file.name, bytes });
+      else if (isLeftOut(file, bytes)) continue;
+      else if (!isJson(file)) drops.proofs.push({ name: file.webkitRelativePath || file.name, contents: bytes });
       else drops.problems.push(`${visible(file.name)} was ignored. To use it as the roster, choose it below.`);
     } catch (error) {
-      const problem = error instanceof Invalid ? `is not a roster: ${error.message}` : "cannot be read";
+      const problem =
+        error instanceof Invalid
+          ? `is not a roster: ${error.message}`
+          : "cannot be read. If it is a folder, choose it below";
       drops.problems.push(`${visible(file.name)} ${problem}.`);
     }
   }
   return drops;
 }
+
+/** Only the files of a chosen folder have a path. */
+const isLeftOut = ({ webkitRelativePath: path }: File, contents: Uint8Array) =>
+  path !== "" && isLeftOutOfAFolder({ name: path.slice(path.indexOf("/") + 1), contents });
 
 const isJson = (file: File) => /\.json$/i.test(file.name);
 
@@ -121,41 +121,6 @@ function RosterCard({ roster, origin }: KnownRoster) {
   );
 }
 
-/** Comes first, so that one bad file among fifty is not missed. */
-function Summary({ proofs, examinations }: { proofs: Proof[]; examinations: Examination[] }) {
-  const verdicts = examinations.map(({ verdict }) => verdict);
-  const namesWhere = (test: (verdict: Examination["verdict"]) => boolean) =>
-    proofs.filter((_, i) => test(verdicts[i]!)).map(({ name }) => visible(name));
-  const failed = namesWhere((verdict) => !verdict.valid);
-  const weak = namesWhere((verdict) => verdict.valid && !verdict.conclusive);
-  const periods = verdicts.filter((verdict) => verdict.kind === "period");
-  const gaps = periods.flatMap((period) => missingFrom(period, verdicts));
-  if (verdicts.length < 2 && periods.length === 0) return null;
-  return (
-    <div class={`summary notice ${failed.length + gaps.length > 0 ? "bad" : weak.length > 0 ? "warn" : "good"}`}>
-      <strong>
-        {verdicts.length - failed.length - weak.length} of {count(verdicts.length, "file")} valid and conclusive.
-      </strong>
-      {failed.length > 0 && (
-        <p>
-          Did not pass: <bdi>{failed.join(", ")}</bdi>
-        </p>
-      )}
-      {weak.length > 0 && (
-        <p>
-          Not conclusive: <bdi>{weak.join(", ")}</bdi>
-        </p>
-      )}
-      {periods.length > 0 && gaps.length + weak.length === 0 && <p>The exports have every message of the period.</p>}
-      {gaps.map(({ partition, firstOffset, nextOffset }) => (
-        <p>
-          The period lacks offsets {firstOffset} to {String(BigInt(nextOffset) - 1n)} of partition {partition}.
-        </p>
-      ))}
-    </div>
-  );
-}
-
 export function Verify(props: {
   drops: Drops;
   add: Add;
@@ -166,10 +131,7 @@ export function Verify(props: {
   const { proofs, problems } = props.drops;
   const known = props.drops.roster ?? props.usual;
   const roster = known?.roster;
-  const examinations = useMemo<Examination[]>(
-    () => (roster ? proofs.map((proof) => examine(proof.bytes, roster)) : []),
-    [proofs, roster],
-  );
+  const handover = useMemo(() => roster && judgeHandover(proofs, roster), [proofs, roster]);
   const choose = (input: HTMLInputElement, isRoster?: true) => {
     props.add([...input.files!], isRoster);
     input.value = "";
@@ -183,15 +145,23 @@ export function Verify(props: {
         <span class="faint">or click to choose. It is checked in this browser, and sent nowhere.</span>
         <input type="file" multiple onChange={(event) => choose(event.currentTarget)} />
       </label>
+      <label class="faint">
+        Or check the folder of a period or a copy:{" "}
+        <input
+          type="file"
+          ref={(input) => void (input && (input.webkitdirectory = true))}
+          onChange={(event) => choose(event.currentTarget)}
+        />
+      </label>
       {problems.map((problem) => (
         <p class="notice bad">{problem}</p>
       ))}
       {!known && proofs.length > 0 && (
         <p class="notice warn">Now drop the roster, by itself. Nothing is checked without it.</p>
       )}
-      {roster && <Summary proofs={proofs} examinations={examinations} />}
-      {examinations.map((examination, i) => (
-        <VerdictCard key={proofs[i]!} file={proofs[i]!.name} examination={examination} />
+      {handover && <Summary {...handover} />}
+      {handover?.files.map((file) => (
+        <VerdictCard key={file} file={file.name} examination={file} />
       ))}
       {known && <RosterCard {...known} />}
       <label class="faint">

@@ -8,7 +8,7 @@ import { isDeepStrictEqual } from "node:util";
 import type { Page } from "playwright-core";
 import type { Governance, StageSecond } from "../src/api.js";
 import { colourOf, duration } from "../src/format.js";
-import { coloursOf, drop, launch, misdeeds, open, please, ROOT, sees, until } from "./browser.js";
+import { coloursOf, drop, launch, misdeeds, open, please, ROOT, sees, until, VERIFIER } from "./browser.js";
 
 type Setting = "CONSOLE" | "INSURERS_CONSOLE" | "FINGERPRINT" | "SECRET" | "FOLDER" | "SCREENSHOTS";
 const { CONSOLE, INSURERS_CONSOLE, FINGERPRINT, SECRET, FOLDER, SCREENSHOTS } = process.env as Record<Setting, string>;
@@ -86,6 +86,28 @@ async function accessRulesHold(page: Page) {
   assert.equal(await page.locator(".payload").count(), 0);
   await goTo(page, "governance");
   await sees(page, /enacted.*Notices/, ".proposal");
+}
+
+async function aHandoverIsJudgedAsAWhole() {
+  const page = await open(browser, `file://${VERIFIER}`);
+  await page.waitForFunction(() => window.ondrop !== null);
+  await page.getByLabel("Choose a roster").setInputFiles(join(ROOT, "docs/vectors/handovers/roster.json"));
+  const give = (...names: string[]) =>
+    drop(page, Object.fromEntries(names.map((name) => [name, vector(`handovers/${name}`)])));
+  await give("all.period", "all-1.export", "all-2.export");
+  await sees(page, /^WHOLE.?WHOLE: 16 messages of customs.releases/, ".summary.good");
+  await give("all.period", "all-1.export");
+  await sees(page, /^NOT WHOLE.*lacks offsets 0 to 7 of partition 2/, ".summary.bad");
+  await give(...["copy-1", "copy-3"].flatMap((of) => [`${of}.period`, `${of}-1.export`, `${of}-2.export`]));
+  await sees(page, /^NOT WHOLE.*all between this period/, ".summary.bad");
+  const part = vector("handovers/all-1.export");
+  await drop(page, { "period-part-0001.export": part });
+  await sees(page, /^NOT WHOLE.*No valid whole.period/, ".summary.bad");
+  await drop(page, { "a.export": part, "a.export.keys": part });
+  await sees(page, /Not valid.*file of its keys/, ".verdict.bad");
+  await page.getByLabel("Or check the folder").setInputFiles(join(ROOT, "docs/vectors/handovers"));
+  await sees(page, /Did not pass: handovers\/cut-off.export/, ".summary.bad");
+  await page.close();
 }
 
 async function droppedFilesAreVerified(page: Page) {
@@ -270,6 +292,7 @@ try {
     aReceiptShowsAllOfALongCompressedMessage,
     everyPageFitsAPhone,
     theSavedVerifierWorksOffline,
+    aHandoverIsJudgedAsAWhole,
     aStormIsSeenAsItHappens,
     theSlicesThatWaitedNameTheFrozenLeader,
     aLiarIsNamed,

@@ -1,9 +1,18 @@
 #!/usr/bin/env node
-// tally-verify ROSTER FILE...   Prints one verdict a line.
+// tally-verify ROSTER FILE|FOLDER...   Prints one verdict a line: for each file, and then for each period as a whole.
 // Exits 1 if any is invalid or a period is not whole, 2 if it could not check, 3 if one is not conclusive, and otherwise 0.
 
-import { closeSync, openSync, readFileSync, readSync } from "node:fs";
-import { check, Invalid, missingFrom, readRoster, type Source } from "./index.js";
+import { closeSync, existsSync, openSync, readdirSync, readFileSync, readSync, statSync } from "node:fs";
+import { dirname, join, normalize, sep } from "node:path";
+import {
+  type GivenFile,
+  Invalid,
+  isLeftOutOfAFolder,
+  type JudgedFiles,
+  judgeHandover,
+  readRoster,
+  type Source,
+} from "./index.js";
 import { useOpenSsl } from "./openssl.js";
 
 function sourceOfFile(descriptor: number): Source {
@@ -17,29 +26,69 @@ function sourceOfFile(descriptor: number): Source {
   };
 }
 
+function fileAt(path: string, name = path): GivenFile {
+  const lend = <T>(use: (source: Source) => T): T => {
+    const descriptor = openSync(path, "r");
+    try {
+      return use(sourceOfFile(descriptor));
+    } finally {
+      closeSync(descriptor);
+    }
+  };
+  // A pipe can be read only once.
+  return { name: name.replaceAll(sep, "/"), contents: statSync(path).isFile() ? lend : readFileSync(path) };
+}
+
+/** A rival's folder may hold a pipe, which would never end. */
+function pathsIn(folder: string, below = ""): string[] {
+  return readdirSync(join(folder, below)).flatMap((entry) => {
+    const name = join(below, entry);
+    const path = join(folder, name);
+    const kind = statSync(path);
+    if (kind.isDirectory()) return pathsIn(folder, name);
+    if (!kind.isFile()) throw new Error(`${path} is not a file.`);
+    return isLeftOutOfAFolder(fileAt(path, name)) ? [] : [path];
+  });
+}
+
+function pathsOf(given: string): string[] {
+  if (!statSync(given).isDirectory()) return [given, ...[`${given}.keys`].filter(existsSync)].map(normalize);
+  const paths = pathsIn(given).sort();
+  if (paths.length === 0) throw new Error(`${given} holds no file.`);
+  return paths;
+}
+
+function print({ files, periods, partsWithoutProof }: JudgedFiles): void {
+  for (const { name, verdict } of files) console.log(JSON.stringify({ file: name, ...verdict }));
+  const folderOf = (file: number) => dirname(files[file]!.name);
+  const say = (file: string, fields: object) => console.log(JSON.stringify({ file, kind: "period-folder", ...fields }));
+  const sayLack = (file: string, lack: string) =>
+    say(file, { valid: false, conclusive: false, reason: `it lacks ${lack}` });
+  for (const { file, lacks, conclusive, final } of periods) {
+    for (const lack of lacks) sayLack(folderOf(file), lack);
+    if (lacks.length === 0) say(folderOf(file), { valid: true, conclusive, final });
+  }
+  for (const folder of new Set(partsWithoutProof.map(folderOf))) {
+    sayLack(folder, "a valid whole.period for each part, so nothing shows that its exports are all");
+  }
+}
+
 function main([rosterFile, ...files]: string[]): number {
   if (!rosterFile || files.length === 0) {
     console.error(
-      "Usage: tally-verify ROSTER FILE...\nChecks receipts, exports, periods and evidence against a roster.",
+      "Usage: tally-verify ROSTER FILE|FOLDER...\nChecks receipts, exports, periods and evidence against a roster.",
     );
     return 2;
   }
   try {
     const roster = readRoster(readFileSync(rosterFile, "utf8"));
     console.error(`The roster's fingerprint is ${roster.fingerprint}. Compare it with one that you trust.`);
-    const verdicts = files.map((file) => {
-      const descriptor = openSync(file, "r");
-      const verdict = check(sourceOfFile(descriptor), roster);
-      closeSync(descriptor);
-      console.log(JSON.stringify({ file, ...verdict }));
-      return verdict;
-    });
-    const gaps = verdicts.flatMap((verdict) => (verdict.kind === "period" ? missingFrom(verdict, verdicts) : []));
-    for (const { partition, firstOffset, nextOffset } of gaps) {
-      console.error(`The period lacks offsets ${firstOffset} to ${BigInt(nextOffset) - 1n} of partition ${partition}.`);
-    }
-    if (gaps.length > 0 || !verdicts.every((verdict) => verdict.valid)) return 1;
-    return verdicts.every((verdict) => verdict.conclusive) ? 0 : 3;
+    const handover = judgeHandover(
+      [...new Set(files.flatMap(pathsOf))].map((path) => fileAt(path)),
+      roster,
+    );
+    print(handover);
+    return !handover.valid ? 1 : handover.conclusive ? 0 : 3;
   } catch (error) {
     const { message } = error as Error;
     console.error(error instanceof Invalid ? `${rosterFile} is not a roster: ${message}.` : `Cannot check: ${message}`);

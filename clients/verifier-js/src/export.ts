@@ -1,7 +1,15 @@
 // "Exports" in docs/reference/formats.md. One part is in memory at a time.
 
 import { checkCertificate, MOST_HEADERS, readQuorumProof } from "./certificate.js";
-import { type Header, isSignedByItsApp, nextOffset, readBatch, requireChain, requireNoEpochFalls } from "./log.js";
+import {
+  type Batch,
+  type Header,
+  isSignedByItsApp,
+  nextOffset,
+  readBatch,
+  requireChain,
+  requireNoEpochFalls,
+} from "./log.js";
 import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { MOST_PIECE_BYTES, type Source } from "./source.js";
@@ -23,7 +31,10 @@ export function readRange(reader: Reader) {
   return { batches, certificate: readQuorumProof(reader, true) };
 }
 
-export function checkExport(afterFirstLine: Source, known: Roster): Examination {
+/** Hears of each batch of an export, and may throw `Invalid`. Only the verdict says whether the batch counts. */
+export type OnBatch = (batch: Batch, isEncrypted: boolean) => void;
+
+export function checkExport(afterFirstLine: Source, known: Roster, onBatch?: OnBatch): Examination {
   const provenance = Reader.whole(nextPiece(afterFirstLine), readProvenance);
   let range = Reader.whole(nextPiece(afterFirstLine), readRange);
   const first = range.batches[0]!.header;
@@ -52,6 +63,7 @@ export function checkExport(afterFirstLine: Source, known: Roster): Examination 
         if (!isSignedByItsApp(slice, roster.exchange)) unsigned += BigInt(slice.count);
       }
     }
+    for (const batch of range.batches) onBatch?.(batch, provenance.placement.isEncrypted);
     const part = nextPiece(afterFirstLine);
     if (part.length === 0) break;
     range = Reader.whole(part, readRange);

@@ -2,7 +2,8 @@
 
 export { type Content, contentOf } from "./content.js";
 export { check, examine } from "./examine.js";
-export { missingFrom } from "./period.js";
+export { type Finding, type Handover, type Rows } from "./handover.js";
+export { type GivenFile, isLeftOutOfAFolder, judgeHandover, type JudgedFiles } from "./handover-files.js";
 export { readRoster } from "./roster-file.js";
 export type { Roster } from "./roster.js";
 export { verifyEd25519 } from "./signature.js";

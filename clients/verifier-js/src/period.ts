@@ -8,10 +8,13 @@ import { checkPlacementProof, MOST_PARTITIONS, readPlacementProof } from "./prov
 import type { Roster } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { leafHash } from "./tree.js";
-import type { PeriodVerdict, Verdict } from "./verdict.js";
-import { type Bytes, concat, must, Reader, same, u16 } from "./wire.js";
+import type { PeriodVerdict } from "./verdict.js";
+import { type Bytes, concat, hex, must, Reader, same, u16 } from "./wire.js";
 
 const MOST_PLACEMENTS = 64;
+
+/** A voter prepares no new batch that is dated so much before its clock. */
+const BACKDATING_MILLIS = 30_000n;
 
 function readEnds(reader: Reader) {
   const start = reader.position;
@@ -34,7 +37,17 @@ function readBounds(reader: Reader) {
   return bounds;
 }
 
-function readPeriod(reader: Reader) {
+function readTerms(reader: Reader) {
+  const start = reader.position;
+  return {
+    ofACopy: reader.bool(),
+    cutByARecovery: reader.bool(),
+    lastHashes: reader.list(0, MOST_PARTITIONS, () => reader.hash()),
+    signed: reader.since(start),
+  };
+}
+
+function readPeriod(reader: Reader, version: 1 | 2) {
   return {
     since: reader.u64(),
     until: reader.u64(),
@@ -45,6 +58,7 @@ function readPeriod(reader: Reader) {
       ends: reader.list(1, MOST_MEMBERS, readEnds),
     })),
     bounds: reader.list(1, MOST_PARTITIONS, readBounds),
+    terms: version === 1 ? undefined : readTerms(reader),
   };
 }
 
@@ -87,8 +101,10 @@ function reaches(after: CertifiedHeader | undefined, height: bigint, until: bigi
   return end ? end.timeMillis >= until || end.height >= height : height === 0n;
 }
 
-export function checkPeriod(afterFirstLine: Bytes, known: Roster): PeriodVerdict {
-  const { since, until, setting, proofs, words, bounds } = Reader.whole(afterFirstLine, readPeriod);
+export function checkPeriod(afterFirstLine: Bytes, known: Roster, version: 1 | 2): PeriodVerdict {
+  const { since, until, setting, proofs, words, bounds, terms } = Reader.whole(afterFirstLine, (reader) =>
+    readPeriod(reader, version),
+  );
   must(since < until, "the period ends before it begins");
   const latest = applySetting(known, setting, 0);
   const { topic, firstPartition } = proofs[0]!.placement;
@@ -105,7 +121,23 @@ export function checkPeriod(afterFirstLine: Bytes, known: Roster): PeriodVerdict
   must(words.length === groups.length, "the period does not have the word of every group");
 
   const offsets = bounds.map((of) => offsetsOf(of, since, until));
-  const subject = leafHash(concat(...[since, until, ...offsets.flat()].map((value) => numberToBytesBE(value, 8))));
+  const numbers = [since, until, ...offsets.flat()].map((value) => numberToBytesBE(value, 8));
+  const subject = leafHash(concat(...numbers, terms?.signed ?? new Uint8Array()));
+  const filled = [...offsets.keys()].filter((index) => offsets[index]![0] < offsets[index]![1]);
+  must(
+    !terms || terms.lastHashes.length === filled.length,
+    "the period does not have one hash for each partition with messages",
+  );
+  const lastHashes = new Map(
+    filled.map((index, k) => {
+      const end = bounds[index]!.after!.headers[0]!;
+      const holdsTheLast = end.timeMillis < until && end.recordCount > 0;
+      return [index, terms ? hex(terms.lastHashes[k]!) : holdsTheLast ? hex(end.hash) : undefined];
+    }),
+  );
+  const closedUntil = words
+    .flatMap(({ ends }) => ends.map((word) => word.dateMillis - BACKDATING_MILLIS))
+    .reduce((least, time) => (time < least ? time : least), until);
 
   words.forEach(({ charter, ends }, i) => {
     const group = groups[i]!;
@@ -139,29 +171,13 @@ export function checkPeriod(afterFirstLine: Bytes, known: Roster): PeriodVerdict
     topic,
     sinceMillis: String(since),
     untilMillis: String(until),
+    closedUntilMillis: String(closedUntil < 0n ? 0n : closedUntil),
+    ...(terms && { terms: { ofACopy: terms.ofACopy, cutByARecovery: terms.cutByARecovery } }),
     partitions: offsets.map(([first, next], index) => ({
       partitionId: partitions[index]!.id,
       firstOffset: String(first),
       nextOffset: String(next),
     })),
+    lastHashes: offsets.map((_, index) => lastHashes.get(index) ?? ""),
   };
-}
-
-/** The offsets of a period that none of these verdicts' exports has. The period is whole if there are none. */
-export function missingFrom(period: PeriodVerdict, verdicts: Verdict[]) {
-  const exports = verdicts
-    .filter((verdict) => verdict.kind === "export")
-    .sort((a, b) => Number(BigInt(a.firstOffset) - BigInt(b.firstOffset)));
-  return period.partitions.flatMap((wanted, partition) => {
-    const end = BigInt(wanted.nextOffset);
-    const gaps: { partition: number; firstOffset: string; nextOffset: string }[] = [];
-    let next = BigInt(wanted.firstOffset);
-    const held = exports.filter(({ partitionId }) => partitionId === wanted.partitionId);
-    for (const span of [...held, { firstOffset: wanted.nextOffset, nextOffset: wanted.nextOffset }]) {
-      const first = BigInt(span.firstOffset) < end ? BigInt(span.firstOffset) : end;
-      if (next < first) gaps.push({ partition, firstOffset: String(next), nextOffset: String(first) });
-      if (BigInt(span.nextOffset) > next) next = BigInt(span.nextOffset);
-    }
-    return gaps;
-  });
 }

@@ -48,15 +48,21 @@ export interface ExportVerdict extends Valid, Place {
   unsigned: string;
 }
 
-/** It says which offsets the period has. `missingFrom` tells whether some exports have them all. */
+/** It says which offsets the period has. `judgeHandover` tells whether some exports show them all. */
 export interface PeriodVerdict extends Valid {
   kind: "period";
   topic: string;
   sinceMillis: string;
   /** The first time that is not in it. */
   untilMillis: string;
+  /** No message beyond these offsets can ever get an earlier time. The period is final if this is its end. */
+  closedUntilMillis: string;
+  /** A file of version 1 has none. */
+  terms?: { ofACopy: boolean; cutByARecovery: boolean };
   /** By the index in the topic. */
   partitions: { partitionId: number; firstOffset: string; nextOffset: string }[];
+  /** For each of those, the hash of the batch with its last message in the period. It is empty if the file has none. */
+  lastHashes: string[];
 }
 
 export interface EvidenceVerdict extends Valid {

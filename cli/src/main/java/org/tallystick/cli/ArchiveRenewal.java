@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.audit.AnchorFetcher;
 import org.tallystick.client.audit.Anchoring;
+import org.tallystick.client.audit.PeriodRequest;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -230,26 +231,32 @@ final class ArchiveRenewal {
             };
             AtomicFile.write(file, copy, AtomicFile.FOR_ALL);
         } else if (verdict instanceof FileVerdict.OfPeriod of) {
-            AtomicFile.write(file, provenAgain(of.period()).encode(), AtomicFile.FOR_ALL);
+            boolean liesInACopy =
+                    ExportFollower.isOfASeries(file.toAbsolutePath().resolveSibling(""));
+            AtomicFile.write(file, provenAgain(of.period(), liesInACopy).encode(), AtomicFile.FOR_ALL);
         } else {
             throw new InvalidProofException("it rests on retired keys, and no log holds evidence");
         }
     }
 
     /** Takes nothing from the old proof but its claim. A node answers one question of an app about a topic's end at a time. */
-    private synchronized PeriodProof provenAgain(PeriodProof old) throws InterruptedException, InvalidProofException {
+    private synchronized PeriodProof provenAgain(PeriodProof old, boolean liesInACopy)
+            throws InterruptedException, InvalidProofException {
         List<PeriodProof.Stretch> claimed = old.stretches();
-        PeriodProof fresh = client.provePeriod(
-                TopicArguments.latest(client, old.topic().name()),
+        var request = new PeriodRequest(
                 old.sinceMillis(),
                 old.untilMillis(),
                 claimed.stream()
                         .collect(Collectors.toMap(PeriodProof.Stretch::index, PeriodProof.Stretch::firstOffset)),
-                patience,
-                client.auditor());
+                old.terms() != null ? old.terms().isOfACopy() : liesInACopy);
+        PeriodProof fresh = client.provePeriod(
+                TopicArguments.latest(client, old.topic().name()), request, patience, client.auditor());
+        List<PeriodProof.Stretch> proven = fresh.stretches();
         // The topic may have grown since, by partitions that have nothing of the period.
         InvalidProofException.check(
-                fresh.stretches().containsAll(claimed)
+                fresh.sinceMillis() == old.sinceMillis()
+                        && claimed.stream()
+                                .allMatch(of -> of.index() < proven.size() && of.isConfirmedBy(proven.get(of.index())))
                         && fresh.messageCount() == old.messageCount()
                         && ProofFiles.check(fresh.encode(), roster).isConclusive(),
                 "it rests on retired keys, and the log does not show the same messages in that period. Export the period again");

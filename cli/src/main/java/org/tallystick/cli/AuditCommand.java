@@ -78,7 +78,7 @@ final class AuditCommand implements Callable<Integer> {
         Roster roster = RosterFile.read(rosterFile);
         return Files.isDirectory(subject) && !Files.exists(subject.resolve(PeriodFolder.PROOF_NAME))
                 ? auditFolder(subject, roster)
-                : new FileChecker(roster, false).add(List.of(subject)).check(null);
+                : new FileChecker(roster, false, List.of(subject)).check(null);
     }
 
     private int auditFolder(Path folder, Roster roster) throws IOException {

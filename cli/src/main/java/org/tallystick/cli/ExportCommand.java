@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.audit.PeriodRequest;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.PeriodProof;
@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "export",
         description = {
-            "Write a period of a topic to a folder, with the proofs that it is whole, which `tally verify` checks offline.",
+            "Write a period of a topic to a folder, with the proofs that it is whole, which `tally verify` checks offline."
+                    + " It waits until 30 s after the period's end.",
             "With --partition, --from or --to, it writes a stretch of one partition to one file. So it does for a topic of one"
                     + " partition, unless a time is given or --out is a folder."
         })
@@ -151,23 +152,24 @@ final class ExportCommand implements Callable<Integer> {
     private void exportPeriod(TallyClient client, Topic found) throws IOException, InterruptedException {
         PeriodOptions.Times times = period.at(client, found);
         if (follows) {
-            new ExportFollower(client, found, out, withKeys, profile.timeout()).follow(times, pause);
+            new ExportFollower(client, found, out, withKeys, profile.timeout())
+                    .follow(times, period.isSinceAnAge(), pause);
             return;
         }
         boolean isNew = !Files.exists(out);
         if (!isNew && !(Files.isDirectory(out) && PeriodFolder.filesIn(out).isEmpty())) {
             throw new FileAlreadyExistsException(out.toString());
         }
-        Auditor auditor = client.auditor();
-        PeriodProof proof = prove(client, auditor, found, times);
+        var folder = new PeriodFolder(client, found, requestFor(client, found, times), profile.timeout());
         SyncedFiles.createFolders(out);
         try {
-            new PeriodFolder(client, auditor, proof).write(out, withKeys, allowedExtra);
+            folder.write(out, withKeys, allowedExtra, true);
         } finally {
             if (isNew && PeriodFolder.filesIn(out).isEmpty()) {
                 Files.delete(out);
             }
         }
+        PeriodProof proof = folder.proof();
         System.out.println("Wrote " + out + ". Check it with `tally verify`.\n" + VerdictText.describe(proof));
         int members = client.roster().generation().size();
         if (proof.words().stream().anyMatch(said -> said.ends().size() < members)) {
@@ -180,9 +182,9 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private PeriodProof prove(TallyClient client, Auditor auditor, Topic found, PeriodOptions.Times times)
-            throws InterruptedException {
-        long keptMillis = PeriodFolder.keptSince(client, found);
+    private PeriodRequest requestFor(TallyClient client, Topic found, PeriodOptions.Times times) {
+        var kept = TrimPointsOfTopic.ask(client, found);
+        long keptMillis = kept.wholeSinceMillis();
         long nowMillis = TimeConverter.nowMillis(client, found.groupOf(0));
         long sinceMillis = Objects.requireNonNullElse(times.sinceMillis(), keptMillis);
         long untilMillis = Objects.requireNonNullElse(times.untilMillis(), nowMillis);
@@ -196,7 +198,10 @@ final class ExportCommand implements Callable<Integer> {
                             + Instant.ofEpochMilli(nowMillis)
                             + ". Leave out --until to export up to now, or wait with --follow.");
         }
-        return client.provePeriod(found, sinceMillis, untilMillis, Map.of(), profile.timeout(), auditor);
+        // Without a beginning it has every message that is kept, also from before the time since which all partitions
+        // are whole.
+        return new PeriodRequest(
+                sinceMillis, untilMillis, times.sinceMillis() == null ? kept.firstOffsets() : Map.of(), false);
     }
 
     private ChainAudit.Extent export(

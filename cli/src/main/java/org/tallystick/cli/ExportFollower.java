@@ -15,16 +15,18 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.audit.PeriodRequest;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.PeriodEdges;
 import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.config.SyncedFiles;
@@ -41,7 +43,6 @@ final class ExportFollower {
 
     private static final String LOCK_NAME = ".period-lock";
 
-    private static final Pattern PERIOD_NAME = Pattern.compile("until-[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z");
     private static final DateTimeFormatter NAME_FORMAT = DateTimeFormatter.ofPattern(
                     "'until-'uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -51,8 +52,16 @@ final class ExportFollower {
     private final boolean withKeys;
     private final Duration patience;
     private Topic topic;
-    private @Nullable PeriodProof last;
     private long sinceMillis;
+
+    /** The last that was proven. An empty one may not have been written. */
+    private @Nullable PeriodProof last;
+
+    /** Whether to go on from what is kept, where messages that the copy lacks have expired. */
+    private boolean mayPassAGap;
+
+    /** Whether the next period is written even if it is empty. An age names another time at each start, so the copy must hold the first. */
+    private boolean mustNoteItsBeginning;
 
     ExportFollower(TallyClient client, Topic topic, Path folder, boolean withKeys, Duration patience) {
         this.client = client;
@@ -63,7 +72,7 @@ final class ExportFollower {
     }
 
     static boolean isOfASeries(Path periodFolder) {
-        return PERIOD_NAME.matcher(String.valueOf(periodFolder.getFileName())).matches();
+        return PeriodEdges.isNamedAsInACopy(periodFolder);
     }
 
     /** True for what a follower keeps beside its periods. */
@@ -73,7 +82,8 @@ final class ExportFollower {
     }
 
     /** Returns only once it has come to the period's end, if that has one. */
-    void follow(PeriodOptions.Times times, Duration pause) throws IOException, InterruptedException {
+    void follow(PeriodOptions.Times times, boolean isSinceAnAge, Duration pause)
+            throws IOException, InterruptedException {
         SyncedFiles.createFolders(folder);
         try (var lock =
                 FileChannel.open(folder.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -81,13 +91,13 @@ final class ExportFollower {
                 throw new CommandException(
                         "Nothing was done, because another process keeps the copy in " + folder + ".");
             }
-            resume(times.sinceMillis());
+            resume(times.sinceMillis(), isSinceAnAge);
             long endMillis = Objects.requireNonNullElse(times.untilMillis(), Long.MAX_VALUE);
             while (sinceMillis < endMillis) {
                 try {
                     copyUntil(endMillis);
                 } catch (ClientException | CompletionException e) {
-                    endureOrThrow(e);
+                    endureOrThrow(e, endMillis);
                 }
                 if (sinceMillis < endMillis) {
                     Thread.sleep(pause);
@@ -96,14 +106,16 @@ final class ExportFollower {
         }
     }
 
-    private void resume(@Nullable Long askedMillis) throws IOException {
+    private void resume(@Nullable Long askedMillis, boolean isAnAge) throws IOException {
         Path newest = PeriodFolder.filesIn(folder).stream()
                 .filter(ExportFollower::isOfASeries)
                 .max(Comparator.naturalOrder())
                 .map(period -> period.resolve(PeriodFolder.PROOF_NAME))
                 .orElse(null);
         if (newest == null) {
-            sinceMillis = askedMillis != null ? askedMillis : PeriodFolder.keptSince(client, topic);
+            sinceMillis = Objects.requireNonNullElse(askedMillis, 0L);
+            mayPassAGap = askedMillis == null;
+            mustNoteItsBeginning = isAnAge;
             return;
         }
         if (!(ProofFiles.check(Files.readAllBytes(newest), client.roster()) instanceof FileVerdict.OfPeriod found)
@@ -111,8 +123,9 @@ final class ExportFollower {
             throw new CommandException("Nothing was done, because " + newest
                     + " is damaged, or is not of this exchange's topic " + topic.name() + ".");
         }
-        sinceMillis = Math.max(found.period().untilMillis(), Objects.requireNonNullElse(askedMillis, 0L));
-        last = sinceMillis == found.period().untilMillis() ? found.period() : null;
+        last = found.period();
+        sinceMillis = last.untilMillis();
+        mayPassAGap = askedMillis != null && !isAnAge && askedMillis > sinceMillis;
     }
 
     private void copyUntil(long endMillis) throws IOException, InterruptedException {
@@ -121,24 +134,52 @@ final class ExportFollower {
             return;
         }
         topic = TopicArguments.latest(client, topic.name());
-        Auditor auditor = client.auditor();
-        PeriodProof period =
-                client.provePeriod(topic, sinceMillis, untilMillis, offsetsAfterTheLast(), patience, auditor);
-        if (period.messageCount() == 0 && untilMillis < endMillis) {
-            return;
+        Map<Integer, Long> offsets = offsetsAfterTheLast();
+        String passed = "";
+        if (mayPassAGap) {
+            Map<Integer, Long> kept = TrimPointsOfTopic.ask(client, topic).firstOffsets();
+            passed = expiredOf(offsets, kept);
+            kept.forEach((index, offset) -> offsets.merge(index, offset, Math::max));
         }
+        var period =
+                new PeriodFolder(client, topic, new PeriodRequest(sinceMillis, untilMillis, offsets, true), patience);
+        boolean isTheLast = untilMillis == endMillis;
+        if (period.proof().messageCount() > 0 || isTheLast || mustNoteItsBeginning || !passed.isEmpty()) {
+            write(period, isTheLast);
+            sinceMillis = untilMillis;
+        }
+        if (!passed.isEmpty()) {
+            System.err.println("The copy goes on after a gap. It lacks " + passed + ", which have expired.");
+        }
+        last = period.proof();
+        mayPassAGap = false;
+        mustNoteItsBeginning = false;
+    }
+
+    /** Only the last period waits to be final. What comes late for any other is in the next, and may have expired after such a wait. */
+    private void write(PeriodFolder period, boolean isTheLast) throws IOException, InterruptedException {
         Path draft = SyncedFiles.createFolders(folder.resolve(DRAFT_NAME));
         PeriodFolder.empty(draft);
         // The copy is the reader's own, and the next period has those messages anyway.
-        new PeriodFolder(client, auditor, period).write(draft, withKeys, Long.MAX_VALUE);
+        period.write(draft, withKeys, Long.MAX_VALUE, isTheLast);
+        long untilMillis = period.proof().untilMillis();
         Path whole = Files.move(
                 draft,
                 folder.resolve(NAME_FORMAT.format(Instant.ofEpochMilli(untilMillis))),
                 StandardCopyOption.ATOMIC_MOVE);
         SyncedFiles.syncFolder(folder);
-        System.out.println("Wrote " + whole + ", with " + SafeText.count(period.messageCount(), "message") + ".");
-        last = period;
-        sinceMillis = untilMillis;
+        System.out.println(
+                "Wrote " + whole + ", with " + SafeText.count(period.proof().messageCount(), "message") + ".");
+    }
+
+    /** Names the offsets that lie between the copy's ends and what is kept. It is empty if there are none. */
+    private static String expiredOf(Map<Integer, Long> reached, Map<Integer, Long> kept) {
+        return new TreeMap<>(reached)
+                .entrySet().stream()
+                        .filter(end -> kept.getOrDefault(end.getKey(), 0L) > end.getValue())
+                        .map(end -> "offsets " + end.getValue() + " to " + (kept.getOrDefault(end.getKey(), 0L) - 1)
+                                + " of partition " + end.getKey())
+                        .collect(Collectors.joining(", "));
     }
 
     private Map<Integer, Long> offsetsAfterTheLast() {
@@ -170,19 +211,32 @@ final class ExportFollower {
         return offsets;
     }
 
-    private void endureOrThrow(RuntimeException failure) {
+    private void endureOrThrow(RuntimeException failure, long endMillis) {
         if (!(Tally.unwrap(failure) instanceof ClientException refusal)) {
             throw failure;
         }
         switch (refusal.failure()) {
             case UNAVAILABLE, TIMED_OUT ->
                 System.err.println(SafeText.printable("It will try again. " + refusal.getMessage()));
-            case GAP ->
-                throw new CommandException(
-                        refusal.getMessage() + " The copy ends at " + Instant.ofEpochMilli(sinceMillis)
-                                + ". To go on after a gap, pass a --since later than "
-                                + Instant.ofEpochMilli(PeriodFolder.keptSince(client, topic)) + ".");
+            case GAP -> endureOrThrowGap(refusal, endMillis);
             default -> throw failure;
         }
+    }
+
+    /** A trim that only came at a bad moment has cost nothing that was asked for. */
+    private void endureOrThrowGap(ClientException gap, long endMillis) {
+        var kept = TrimPointsOfTopic.ask(client, topic);
+        String expired = expiredOf(offsetsAfterTheLast(), kept.firstOffsets());
+        if (!expired.isEmpty() && !mayPassAGap) {
+            throw new CommandException("Part of the period has expired. The copy ends at "
+                    + Instant.ofEpochMilli(sinceMillis) + ", and lacks " + expired
+                    + ". To go on with all that is kept, pass a later time than that as --since.");
+        }
+        if ((last == null && !mayPassAGap) || kept.wholeSinceMillis() >= endMillis) {
+            throw new CommandException(gap.getMessage() + " " + topic.name() + " is whole since "
+                    + Instant.ofEpochMilli(kept.wholeSinceMillis())
+                    + ". Without --since and --until, the copy takes all that is kept.");
+        }
+        System.err.println(SafeText.printable("It will try again. " + gap.getMessage()));
     }
 }

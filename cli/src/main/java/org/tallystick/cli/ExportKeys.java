@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.TallyClient;
@@ -64,6 +65,12 @@ final class ExportKeys implements Closeable {
 
     static Path besides(Path export) {
         return export.resolveSibling(export.getFileName() + SUFFIX);
+    }
+
+    static boolean belongsToOneOf(Set<Path> exports, Path file) {
+        String name = file.toString();
+        return name.endsWith(".export" + SUFFIX)
+                && exports.contains(Path.of(name.substring(0, name.length() - SUFFIX.length())));
     }
 
     static boolean belongsToAnExport(Path file) {

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -73,12 +74,18 @@ final class FindCommand implements Callable<Integer> {
         }
         ClientProfile reader = profile.read();
         try (TallyClient client = profile.connect(reader)) {
-            Topic topic = TopicArguments.findReadable(client, reader, topicName, partition);
+            Topic known = TopicArguments.findReadable(client, reader, topicName, partition);
+            Optional<Topic> confirmed =
+                    partition == null ? TopicArguments.confirmed(client, topicName) : Optional.of(known);
+            Topic topic = confirmed.orElse(known);
             List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                     .filter(index -> partition == null || index == partition)
                     .mapToObj(index -> new TopicPartition(topicName, index))
                     .toList();
             var scan = new TopicScan(client, partitions, period.at(client, topic));
+            if (confirmed.isEmpty()) {
+                scan.doubts().add("Too few members answered to be sure that the topic has no further partitions.");
+            }
             try (ReceiptFolder receipts = receiptFolder == null ? null : new ReceiptFolder(receiptFolder, topicName);
                     var progress =
                             new ProgressBar("Searching", () -> (double) scan.scanned() / Math.max(1, scan.total()))) {

@@ -30,6 +30,10 @@ final class PeriodOptions {
         return since != null || until != null;
     }
 
+    boolean isSinceAnAge() {
+        return since != null && since.isAge();
+    }
+
     Times at(TallyClient client, Topic topic) {
         Long sinceMillis = millisOf(since, client, topic);
         Long untilMillis = millisOf(until, client, topic);

@@ -1,7 +1,9 @@
 package org.tallystick.cli;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.governance.GuestRights;
@@ -38,6 +40,14 @@ final class TopicArguments {
                 .filter(topic -> topic.name().equals(name))
                 .findFirst()
                 .orElseGet(() -> client.topic(name).join());
+    }
+
+    /** Empty unless a quorum confirms that it has no further partitions. */
+    static Optional<Topic> confirmed(TallyClient client, String name) {
+        TopicList list = client.listTopics().join();
+        return list.topics().stream()
+                .filter(topic -> !list.possiblyStale() && topic.name().equals(name))
+                .findFirst();
     }
 
     static Topic find(TallyClient client, String name, @Nullable Integer partition) {

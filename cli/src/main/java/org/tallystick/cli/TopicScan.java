@@ -50,9 +50,12 @@ final class TopicScan {
 
     private CompletableFuture<Stretch> stretchOf(
             TallyClient client, TopicPartition partition, PeriodOptions.Times times) {
-        return client.spanOfOffsets(partition).thenCompose(span -> {
-            Long since = times.sinceMillis();
-            Long until = times.untilMillis();
+        Long since = times.sinceMillis();
+        Long until = times.untilMillis();
+        CompletableFuture<Long> from =
+                since == null ? CompletableFuture.completedFuture(0L) : client.offsetAt(partition, since);
+        // The trim point is asked for last, so that it covers all that had expired when the time was looked up.
+        return from.thenCompose(first -> client.spanOfOffsets(partition).thenCompose(span -> {
             if (span.possiblyStale()) {
                 doubts.add("Too few members answered to be sure that there are no newer messages.");
             }
@@ -61,14 +64,12 @@ final class TopicScan {
                     && span.start().batch().timeMillis() >= since) {
                 doubts.add("Part of the period has expired.");
             }
-            CompletableFuture<Long> from = since == null
-                    ? CompletableFuture.completedFuture(span.start().nextOffset())
-                    : client.offsetAt(partition, since);
             CompletableFuture<Long> end = until == null
                     ? CompletableFuture.completedFuture(span.end().nextOffset())
                     : client.offsetAt(partition, until);
-            return from.thenCombine(end, (first, next) -> new Stretch(partition, first, next));
-        });
+            return end.thenApply(
+                    next -> new Stretch(partition, Math.max(first, span.start().nextOffset()), next));
+        }));
     }
 
     long total() {

@@ -8,7 +8,9 @@ import java.util.stream.Collectors;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.Exhibit;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.Handover;
 import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProvenMessage;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -32,6 +34,16 @@ final class VerdictText {
     private static final String UNSIGNED =
             "The message is logged, but its sender put a wrong signature on it. That this app published it"
                     + " is the quorum's word only, and the app can disown it. A topic made with --check-signatures takes no such message.";
+
+    private static final String CUT_BY_A_RECOVERY =
+            "A recovery may have cut into this period. Messages that it gave up are no longer in the log, even if they had been acknowledged.";
+
+    private static final String OF_VERSION_1 =
+            "Its proof is of version 1, which cannot show whether a recovery has cut into the period, or whether these exports"
+                    + " hold messages that one gave up.";
+
+    private static final String NOT_FINAL =
+            "It was made within 30 s of its end, so a message that was logged afterwards can have a time in it. A copy has those in its next period.";
 
     private VerdictText() {}
 
@@ -66,15 +78,38 @@ final class VerdictText {
     static String describe(PeriodProof period) {
         TopicLayout topic = period.topic();
         return String.join(
-                "\n",
-                "  period        " + timesOf(period),
-                "  topic         " + topic.name() + ", with " + SafeText.count(topic.partitionCount(), "partition"),
-                "  it has        " + SafeText.count(period.messageCount(), "message"));
+                        "\n",
+                        "  period        " + timesOf(period.sinceMillis(), period.untilMillis()),
+                        "  topic         " + topic.name() + ", with "
+                                + SafeText.count(topic.partitionCount(), "partition"),
+                        "  it has        " + SafeText.count(period.messageCount(), "message"))
+                + (period.terms() != null && period.terms().isCutByARecovery() ? "\n  " + CUT_BY_A_RECOVERY : "");
     }
 
-    static String timesOf(PeriodProof period) {
-        return "from " + (period.sinceMillis() == 0 ? "the beginning" : Instant.ofEpochMilli(period.sinceMillis()))
-                + " until " + Instant.ofEpochMilli(period.untilMillis());
+    private static String timesOf(long sinceMillis, long untilMillis) {
+        return "from " + (sinceMillis == 0 ? "the beginning" : Instant.ofEpochMilli(sinceMillis)) + " until "
+                + Instant.ofEpochMilli(untilMillis);
+    }
+
+    /** Of a period that is whole. What it cannot show comes first, so that the verdict is the last line. */
+    static String of(Path folder, Handover.Finding finding) {
+        Exhibit.Period period = finding.period();
+        var lines = new ArrayList<String>();
+        String name = SafeText.printable(folder);
+        Boolean isCut = period.isCutByARecovery();
+        if (isCut == null || isCut) {
+            lines.add("NOTE  " + name + ": " + (isCut == null ? OF_VERSION_1 : CUT_BY_A_RECOVERY));
+        }
+        if (!finding.isFinal()) {
+            lines.add("NOTE  " + name + ": " + NOT_FINAL);
+        }
+        if (finding.hasOlder()) {
+            lines.add("NOTE  " + name + ": It also has messages from before its beginning.");
+        }
+        String heading = !finding.isConclusive() ? "NOT CONCLUSIVE" : finding.isFinal() ? "WHOLE" : "WHOLE SO FAR";
+        lines.add(heading + "  " + name + ": " + SafeText.count(period.messageCount(), "message") + " of "
+                + period.topic() + ", " + timesOf(period.sinceMillis(), period.untilMillis()) + ".");
+        return String.join("\n", lines);
     }
 
     static String describe(FileVerdict.OfExport export) {

@@ -39,12 +39,13 @@ final class VerifyCommand implements Callable<Integer> {
             names = "--messages",
             paramLabel = "FILE",
             description =
-                    "Also write each proven message to this new FILE.jsonl or FILE.csv. It is left only if all is valid and whole.")
+                    "Also write each message of the periods to this new FILE.jsonl or FILE.csv, or without a period those of each file."
+                            + " It is left only if all is valid and whole.")
     private @Nullable Path messageFile;
 
     @Override
     public Integer call() throws IOException {
-        FileChecker checker = new FileChecker(RosterFile.read(rosterFile), asJson).add(files);
+        FileChecker checker = new FileChecker(RosterFile.read(rosterFile), asJson, files);
         if (messageFile == null) {
             return checker.check(null);
         }

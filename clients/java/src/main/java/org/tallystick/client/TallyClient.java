@@ -3,7 +3,6 @@ package org.tallystick.client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.audit.PeriodProver;
+import org.tallystick.client.audit.PeriodRequest;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -429,18 +429,8 @@ public final class TallyClient implements AutoCloseable {
                 driver.engine.onlyMember());
     }
 
-    /**
-     * The proof of which messages a topic has between two certified times, which exports can then show. It waits, so do not call it on a client's thread.
-     *
-     * @param firstOffsets as for {@link PeriodProver#prove}
-     */
-    public PeriodProof provePeriod(
-            Topic topic,
-            long sinceMillis,
-            long untilMillis,
-            Map<Integer, Long> firstOffsets,
-            Duration patience,
-            Auditor auditor)
+    /** The proof of which messages a topic has between two certified times, which exports can then show. It waits, so do not call it on a client's thread. */
+    public PeriodProof provePeriod(Topic topic, PeriodRequest request, Duration patience, Auditor auditor)
             throws InterruptedException {
         List<PlacementProof> placements = topic.placements().stream()
                 .map(placement -> placementOf(new TopicPartition(topic.name(), placement.firstIndex()))
@@ -459,8 +449,8 @@ public final class TallyClient implements AutoCloseable {
                         .map(receipt -> receipt.proof().batch());
             }
         };
-        return auditor.periodProver(placements, times, new AuditReport())
-                .prove(sinceMillis, untilMillis, firstOffsets, patience);
+        return auditor.periodProver(placements, topic.createdAtHeight(), times, new AuditReport())
+                .prove(request, patience);
     }
 
     /**

@@ -152,8 +152,9 @@ public final class Auditor {
     }
 
     /** Gathers the proof of a period. */
-    public PeriodProver periodProver(List<PlacementProof> placements, PeriodProver.Times times, AuditReport report) {
-        return new PeriodProver(this, placements, times, report);
+    public PeriodProver periodProver(
+            List<PlacementProof> placements, long createdAtHeight, PeriodProver.Times times, AuditReport report) {
+        return new PeriodProver(this, placements, createdAtHeight, times, report);
     }
 
     /** Ties old certificates to the present keys. */
@@ -268,7 +269,7 @@ public final class Auditor {
         }
     }
 
-    private RecoveryBases recoveryOf(AuditedLog log) {
+    RecoveryBases recoveryOf(AuditedLog log) {
         return recoveries.of(log.certifier());
     }
 

@@ -3,12 +3,12 @@ package org.tallystick.client.audit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -17,7 +17,9 @@ import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -44,14 +46,21 @@ public final class PeriodProver {
         Optional<CertifiedHeader> batchOf(TopicPartition partition, long offset);
     }
 
+    /** @param lastHash null if the period has no message in the partition */
+    private record Enclosed(
+            PeriodProof.Bounds bounds, @Nullable Digest lastHash) {}
+
     private final Auditor auditor;
+    private final long createdAtHeight;
     private final List<PlacementProof> placements;
     private final TopicLayout topic;
     private final Times times;
     private final AuditReport report;
     private final List<AuditedLog> logs;
 
-    PeriodProver(Auditor auditor, List<PlacementProof> placements, Times times, AuditReport report) {
+    PeriodProver(
+            Auditor auditor, List<PlacementProof> placements, long createdAtHeight, Times times, AuditReport report) {
+        this.createdAtHeight = createdAtHeight;
         this.auditor = auditor;
         this.placements = placements;
         this.times = times;
@@ -61,24 +70,45 @@ public final class PeriodProver {
         logs = AuditedLog.allOf(topic);
     }
 
-    /**
-     * @param firstOffsets by the partition's index, where an earlier period has ended. A batch can be certified long after its date, and is
-     *     then not missed. For any other partition the time decides
-     * @throws ClientException with {@link Failure#GAP} if part of the period has expired
-     */
-    public PeriodProof prove(long sinceMillis, long untilMillis, Map<Integer, Long> firstOffsets, Duration patience)
-            throws InterruptedException {
+    /** @throws ClientException with {@link Failure#GAP} if part of the period has expired */
+    public PeriodProof prove(PeriodRequest request, Duration patience) throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
+        long untilMillis = request.untilMillis();
+        PeriodProof draft = request.draft();
+        List<Enclosed> drafted = draft == null
+                ? List.of()
+                : draft.stretches().stream()
+                        .map(of -> new Enclosed(draft.bounds().get(of.index()), of.lastHash()))
+                        .toList();
         // A batch that comes between the heads and the words spoils a round. It is from after the period, and so
         // settles its partition for the next.
         while (true) {
-            var byIndex = new ConcurrentSkipListMap<Integer, PeriodProof.Bounds>();
+            var byIndex = new ConcurrentSkipListMap<Integer, Enclosed>();
             Auditor.forEach(logs, log -> {
                 int index = topic.indexOf(log.partition());
-                byIndex.put(index, boundsOf(index, firstOffsets.get(index), sinceMillis, untilMillis));
+                byIndex.put(index, enclose(index, request, index < drafted.size() ? drafted.get(index) : null));
             });
-            List<PeriodProof.Bounds> bounds = List.copyOf(byIndex.values());
-            Digest subject = PeriodProof.subjectOf(sinceMillis, untilMillis, bounds);
+            List<PeriodProof.Bounds> bounds =
+                    byIndex.values().stream().map(Enclosed::bounds).toList();
+            long sinceMillis = bounds.stream()
+                    .map(PeriodProof.Bounds::start)
+                    .filter(Objects::nonNull)
+                    .mapToLong(start -> start.timeMillis() + 1)
+                    .reduce(request.sinceMillis(), Math::max);
+            if (sinceMillis >= untilMillis) {
+                throw new ClientException(
+                        Failure.GAP,
+                        "The log of " + topic.name()
+                                + " was trimmed after the period's end. Export until a later time.");
+            }
+            var terms = new PeriodProof.Terms(
+                    request.isOfACopy(),
+                    topic.groups().stream().anyMatch(group -> isCutIn(group, bounds, untilMillis)),
+                    byIndex.values().stream()
+                            .map(Enclosed::lastHash)
+                            .filter(Objects::nonNull)
+                            .toList());
+            Digest subject = PeriodProof.subjectOf(sinceMillis, untilMillis, bounds, terms);
             var objections = new TreeSet<String>();
             Roster roster = auditor.roster();
             int quorum = roster.group(GroupTree.ROOT).quorum();
@@ -87,13 +117,13 @@ public final class PeriodProver {
                     .map(group -> new PeriodProof.GroupWord(
                             roster.charterOf(group),
                             wordsOf(group, subject, objections).stream()
-                                    .filter(word -> agrees(word, group, subject, bounds, untilMillis, objections))
+                                    .filter(word -> agrees(word, group, subject, bounds, request, objections))
                                     .toList()))
                     .toList();
             // Each word beyond the quorum lets the proof outlast one more retired key.
             if (words.stream().allMatch(word -> word.ends().size() >= quorum)) {
                 var keys = RosterProof.of(auditor.roster(), GroupTree.ROOT);
-                return new PeriodProof(sinceMillis, untilMillis, keys, placements, words, bounds);
+                return new PeriodProof(sinceMillis, untilMillis, keys, placements, words, bounds, terms);
             }
             boolean mayComeRight = groups.stream()
                     .allMatch(group ->
@@ -135,7 +165,7 @@ public final class PeriodProver {
             int group,
             Digest subject,
             List<PeriodProof.Bounds> bounds,
-            long untilMillis,
+            PeriodRequest request,
             Set<String> objections) {
         try {
             Verifier verifier = auditor.verifierOf(AuditedLog.governanceIn(group));
@@ -146,7 +176,8 @@ public final class PeriodProver {
                     topic,
                     PeriodProof.indexesIn(topic, group),
                     index -> bounds.get(index).after(),
-                    untilMillis);
+                    request.untilMillis());
+            InvalidProofException.check(word.dateMillis() >= request.wordsFromMillis(), "its clock is behind");
             return true;
         } catch (InvalidProofException e) {
             objections.add("With " + auditor.nameOf(word.member()) + ", " + e.getMessage() + ".");
@@ -154,21 +185,87 @@ public final class PeriodProver {
         }
     }
 
-    private PeriodProof.Bounds boundsOf(int index, @Nullable Long firstOffset, long sinceMillis, long untilMillis)
-            throws InterruptedException {
+    /**
+     * A recovery bears no date. It is known to be earlier than the period if the topic, or a batch from before the period, came after it.
+     * And it has spared the period in a partition where it kept a batch from after the period.
+     */
+    private boolean isCutIn(int group, List<PeriodProof.Bounds> bounds, long untilMillis) {
+        List<Integer> hosted = PeriodProof.indexesIn(topic, group);
+        RecoveryBases last = auditor.recoveryOf(logs.get(hosted.get(0)));
+        for (RecoveryBases recovery :
+                Stream.concat(Stream.of(last), last.earlier().stream()).toList()) {
+            boolean isEarlier = recovery.number() == 0
+                    || (group == GroupTree.ROOT
+                            && recovery.of(Catalog.GOVERNANCE_PARTITION).height() < createdAtHeight);
+            boolean hasSparedAll = true;
+            for (int index : hosted) {
+                long keptHeight = recovery.of(topic.partitionId(index)).height();
+                ChainHead start = bounds.get(index).start();
+                CertifiedHeader end = bounds.get(index).after();
+                isEarlier |= start != null && start.height() > keptHeight;
+                hasSparedAll &= end != null
+                        && end.header().timeMillis() >= untilMillis
+                        && end.header().height() <= keptHeight;
+            }
+            if (!isEarlier && !hasSparedAll) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Enclosed enclose(int index, PeriodRequest request, @Nullable Enclosed drafted) throws InterruptedException {
         var name = new TopicPartition(topic.name(), index);
+        long untilMillis = request.untilMillis();
         CertifiedHeader head = auditor.provenHead(logs.get(index), report);
         if (head == null) {
-            return new PeriodProof.Bounds(null, null, null);
+            return new Enclosed(new PeriodProof.Bounds(null, null, null), null);
         }
-        CertifiedHeader after = head;
-        if (head.header().timeMillis() >= untilMillis) {
-            long end = times.offsetAt(name, untilMillis);
-            after = end >= head.header().firstOffset()
-                    ? head
-                    : times.batchOf(name, end).orElseThrow(() -> expired(name));
+        if (drafted != null && mayBeLost(index, drafted.bounds)) {
+            return enclose(index, request, null);
         }
-        long first = firstOffset != null ? firstOffset : sinceMillis == 0 ? 0 : times.offsetAt(name, sinceMillis);
+        CertifiedHeader after =
+                drafted != null && PeriodProof.Bounds.reaches(drafted.bounds.after(), Long.MAX_VALUE, untilMillis)
+                        ? drafted.bounds.after()
+                        : endOf(name, head, untilMillis);
+        PeriodProof.Bounds bounds = drafted != null
+                ? new PeriodProof.Bounds(drafted.bounds.before(), drafted.bounds.trim(), after)
+                : withItsStart(index, request, head, after);
+        long next = bounds.nextOffset(untilMillis);
+        if (next <= bounds.firstOffset()) {
+            return new Enclosed(bounds, null);
+        }
+        Digest known = drafted != null && drafted.bounds.nextOffset(untilMillis) == next
+                ? drafted.lastHash
+                : bounds.lastHash(untilMillis);
+        return new Enclosed(
+                bounds,
+                known != null ? known : keptBatchOf(name, next - 1).header().hash());
+    }
+
+    private boolean mayBeLost(int index, PeriodProof.Bounds bounds) {
+        return Stream.of(bounds.before(), bounds.after())
+                .anyMatch(proof -> proof != null && auditor.mayBeLost(logs.get(index), proof.certificate()));
+    }
+
+    private CertifiedHeader endOf(TopicPartition name, CertifiedHeader head, long untilMillis) {
+        if (head.header().timeMillis() < untilMillis) {
+            return head;
+        }
+        long end = times.offsetAt(name, untilMillis);
+        return end >= head.header().firstOffset() ? head : keptBatchOf(name, end);
+    }
+
+    private CertifiedHeader keptBatchOf(TopicPartition name, long offset) {
+        return times.batchOf(name, offset).orElseThrow(() -> expired(name));
+    }
+
+    private PeriodProof.Bounds withItsStart(
+            int index, PeriodRequest request, CertifiedHeader head, @Nullable CertifiedHeader after) {
+        var name = new TopicPartition(topic.name(), index);
+        Long asked = request.firstOffsets().get(index);
+        long first =
+                asked != null ? asked : request.sinceMillis() == 0 ? 0 : times.offsetAt(name, request.sinceMillis());
         // A batch that is dated before the period may have come after the head.
         first = Math.min(first, head.header().nextOffset());
         if (first == 0) {
@@ -180,9 +277,11 @@ public final class PeriodProver {
         }
         for (ToClient.LatestCheckpoint latest : auditor.checkpointsOf(logs.get(index), 0, report)) {
             CertifiedCheckpoint trim = Objects.requireNonNull(latest.proof());
-            ChainHead start = trim.checkpoint().start().head();
-            if (start.nextOffset() == first && start.timeMillis() < sinceMillis) {
-                return new PeriodProof.Bounds(trim.batch(), trim.checkpoint(), after);
+            var bounds = new PeriodProof.Bounds(trim.batch(), trim.checkpoint(), after);
+            ChainHead start = Objects.requireNonNull(bounds.start());
+            // Where the offset is given, it alone tells whether a message has expired.
+            if (start.nextOffset() == first && (asked != null || start.timeMillis() < request.sinceMillis())) {
+                return bounds;
             }
         }
         throw expired(name);

@@ -60,6 +60,7 @@ final class ExportReader {
                 }
                 add(audit, range, parts.position() - part.length);
                 subject = "what follows " + ChainAudit.placeOf(range.last().header());
+                range.batches().forEach(listener::onBatch);
                 if (listener.wantsMessages()) {
                     for (Batch batch : range.batches()) {
                         tellOf(batch, provenance.placement(), latest);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -128,9 +129,19 @@ public sealed interface FileVerdict {
             fields.put("topic", period.topic().name());
             fields.put("sinceMillis", Long.toString(period.sinceMillis()));
             fields.put("untilMillis", Long.toString(period.untilMillis()));
+            fields.put("closedUntilMillis", Long.toString(period.closedUntilMillis()));
+            PeriodProof.Terms terms = period.terms();
+            if (terms != null) {
+                fields.put("terms", inOrder("ofACopy", terms.isOfACopy(), "cutByARecovery", terms.isCutByARecovery()));
+            }
             fields.put(
                     "partitions",
                     period.stretches().stream().map(OfPeriod::fieldsOf).toList());
+            fields.put(
+                    "lastHashes",
+                    period.stretches().stream()
+                            .map(stretch -> Objects.toString(stretch.lastHash(), ""))
+                            .toList());
             return fields;
         }
 

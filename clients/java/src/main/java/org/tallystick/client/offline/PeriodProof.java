@@ -3,6 +3,8 @@ package org.tallystick.client.offline;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -35,12 +37,13 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.RosterProof;
 
 /**
- * Proves which partitions a topic has, and between which offsets each holds the messages of a period. It shows no message. Exports
- * that cover those offsets are then all of the period.
+ * Proves which partitions a topic has, and between which offsets each holds the messages of a period. It shows no message. A
+ * {@link Handover} holds exports against it.
  *
  * @param untilMillis the first time that is not in the period
  * @param words for group 0 and each group that hosts the topic, in order
  * @param bounds for each partition
+ * @param terms null in a file of version 1
  */
 public record PeriodProof(
         long sinceMillis,
@@ -48,10 +51,33 @@ public record PeriodProof(
         RosterProof keys,
         List<PlacementProof> placements,
         List<GroupWord> words,
-        List<Bounds> bounds)
+        List<Bounds> bounds,
+        @Nullable Terms terms)
         implements Encodable {
-    static final String FIRST_LINE = "tallystick-period-1\n";
+    /** A voter prepares no new batch that is dated so much before its clock. */
+    public static final long BACKDATING_MILLIS = 30_000;
+
+    private static final String FIRST_LINE = "tallystick-period-2\n";
+    private static final String FIRST_LINE_OF_VERSION_1 = "tallystick-period-1\n";
     private static final int MAX_PLACEMENTS = 64;
+
+    /**
+     * What the maker states besides times and offsets. The words cover it, so no later holder can change it.
+     *
+     * @param isOfACopy whether it is one of a series, of which none may be missing
+     * @param isCutByARecovery whether a recovery may have given up messages with a time in the period
+     * @param lastHashes of the batch that holds the period's last message, for each partition that has one
+     */
+    public record Terms(boolean isOfACopy, boolean isCutByARecovery, List<Digest> lastHashes) implements Encodable {
+        static Terms read(ByteReader in) {
+            return new Terms(in.bool(), in.bool(), in.list(CreateTopic.MAX_PARTITIONS, Digest::read));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.bool(isOfACopy).bool(isCutByARecovery).list(lastHashes);
+        }
+    }
 
     /** What at least a quorum of one group's nodes said after the period. */
     public record GroupWord(@Nullable Charter charter, List<TopicEnds> ends) implements Encodable {
@@ -81,7 +107,7 @@ public record PeriodProof(
         }
 
         /** The last batch that is left out. */
-        private @Nullable ChainHead start() {
+        public @Nullable ChainHead start() {
             return trim != null ? trim.start().head() : before == null ? null : ChainHead.at(before.header());
         }
 
@@ -90,7 +116,13 @@ public record PeriodProof(
             return start == null ? 0 : start.nextOffset();
         }
 
-        private long nextOffset(long untilMillis) {
+        /** Null unless its end is itself the batch that holds the period's last message. */
+        public @Nullable Digest lastHash(long untilMillis) {
+            BatchHeader end = after == null ? null : after.header();
+            return end != null && end.timeMillis() < untilMillis && end.recordCount() > 0 ? end.hash() : null;
+        }
+
+        public long nextOffset(long untilMillis) {
             if (after == null) {
                 return 0;
             }
@@ -119,10 +151,25 @@ public record PeriodProof(
         }
     }
 
-    /** The offsets that one partition has in the period. */
-    public record Stretch(int index, int partitionId, long firstOffset, long nextOffset) {
+    /**
+     * The offsets that one partition has in the period.
+     *
+     * @param lastHash that of the batch which holds the last of them. Null if there is none, or if a file of version 1 does not tell
+     */
+    public record Stretch(
+            int index,
+            int partitionId,
+            long firstOffset,
+            long nextOffset,
+            @Nullable Digest lastHash) {
         public long count() {
             return nextOffset - firstOffset;
+        }
+
+        /** Whether that has the same messages, as far as this one tells. */
+        public boolean isConfirmedBy(Stretch other) {
+            return other.equals(new Stretch(
+                    index, partitionId, firstOffset, nextOffset, lastHash == null ? other.lastHash : lastHash));
         }
     }
 
@@ -133,20 +180,38 @@ public record PeriodProof(
 
     public List<Stretch> stretches() {
         TopicLayout topic = topic();
-        return IntStream.range(0, bounds.size())
-                .mapToObj(index -> new Stretch(
-                        index,
-                        topic.partitionId(index),
-                        bounds.get(index).firstOffset(),
-                        bounds.get(index).nextOffset(untilMillis)))
-                .toList();
+        Iterator<Digest> stated = terms == null ? null : terms.lastHashes.iterator();
+        var stretches = new ArrayList<Stretch>();
+        for (Bounds of : bounds) {
+            int index = stretches.size();
+            long first = of.firstOffset();
+            long next = of.nextOffset(untilMillis);
+            Digest lastHash = first == next ? null : stated == null ? of.lastHash(untilMillis) : stated.next();
+            stretches.add(new Stretch(index, topic.partitionId(index), first, next, lastHash));
+        }
+        return List.copyOf(stretches);
+    }
+
+    /** No message beyond these bounds can ever get an earlier time than this. The period is final if that is its end. */
+    public long closedUntilMillis() {
+        return words.stream()
+                .flatMap(word -> word.ends.stream())
+                .mapToLong(word -> Math.max(0, word.dateMillis() - BACKDATING_MILLIS))
+                .reduce(untilMillis, Math::min);
+    }
+
+    public boolean isFinal() {
+        return closedUntilMillis() == untilMillis;
     }
 
     /** What the nodes sign with their words. Without it, a damaged file could pass for another true period, with other times or looser offsets. */
-    public static Digest subjectOf(long sinceMillis, long untilMillis, List<Bounds> bounds) {
+    public static Digest subjectOf(long sinceMillis, long untilMillis, List<Bounds> bounds, @Nullable Terms terms) {
         // Written out first, because finding an offset hashes a header, which a leaf must not do while it is hashed.
         var subject = new ByteWriter().i64(sinceMillis).i64(untilMillis);
         bounds.forEach(of -> subject.i64(of.firstOffset()).i64(of.nextOffset(untilMillis)));
+        if (terms != null) {
+            subject.put(terms);
+        }
         return MerkleTree.leafHash(out -> out.raw(subject.toArray()));
     }
 
@@ -196,7 +261,14 @@ public record PeriodProof(
         boolean isConclusive = verifyPlacements(root);
         TopicLayout topic = topic();
         check(bounds.size() == topic.partitionCount(), "the period does not have every partition of the topic");
-        Digest subject = subjectOf(sinceMillis, untilMillis, bounds);
+        check(
+                terms == null
+                        || terms.lastHashes.size()
+                                == bounds.stream()
+                                        .filter(of -> of.firstOffset() < of.nextOffset(untilMillis))
+                                        .count(),
+                "the period does not have one hash for each partition with messages");
+        Digest subject = subjectOf(sinceMillis, untilMillis, bounds, terms);
         List<Integer> groups = groupsFor(topic);
         check(words.size() == groups.size(), "the period does not have the word of every group");
         for (int i = 0; i < groups.size(); i++) {
@@ -270,17 +342,23 @@ public record PeriodProof(
         return isConclusive;
     }
 
+    static boolean beginsOne(String start) {
+        return start.startsWith(FIRST_LINE) || start.startsWith(FIRST_LINE_OF_VERSION_1);
+    }
+
     static PeriodProof decode(byte[] file) throws InvalidProofException {
         try {
             return ByteReader.decode(file, in -> {
-                in.skip(FIRST_LINE.length());
+                boolean hasTerms = in.skipIfNext(FIRST_LINE.getBytes(StandardCharsets.US_ASCII));
+                in.skip(hasTerms ? 0 : FIRST_LINE_OF_VERSION_1.length());
                 return new PeriodProof(
                         in.u64(),
                         in.u64(),
                         RosterProof.read(in),
                         in.list(MAX_PLACEMENTS, PlacementProof::read),
                         in.list(CreateTopic.MAX_PARTITIONS + 1, GroupWord::read),
-                        in.list(CreateTopic.MAX_PARTITIONS, Bounds::read));
+                        in.list(CreateTopic.MAX_PARTITIONS, Bounds::read),
+                        hasTerms ? Terms.read(in) : null);
             });
         } catch (MalformedException e) {
             throw InvalidProofException.unreadable(" or is not the proof of a period", e);
@@ -289,7 +367,12 @@ public record PeriodProof(
 
     @Override
     public void write(ByteWriter out) {
-        out.raw(FIRST_LINE.getBytes(StandardCharsets.US_ASCII)).i64(sinceMillis).i64(untilMillis);
+        out.raw((terms == null ? FIRST_LINE_OF_VERSION_1 : FIRST_LINE).getBytes(StandardCharsets.US_ASCII))
+                .i64(sinceMillis)
+                .i64(untilMillis);
         out.put(keys).list(placements).list(words).list(bounds);
+        if (terms != null) {
+            out.put(terms);
+        }
     }
 }

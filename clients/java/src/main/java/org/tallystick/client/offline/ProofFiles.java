@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
@@ -31,6 +32,8 @@ public final class ProofFiles {
         Listener NONE = new Listener() {};
 
         default void onProgress(long checkedBytes) {}
+
+        default void onBatch(Batch batch) {}
 
         default boolean wantsMessages() {
             return false;
@@ -78,7 +81,7 @@ public final class ProofFiles {
         try {
             if (start.startsWith(RECEIPT_LINE)) {
                 return checkReceipt(whole(in), roster);
-            } else if (start.startsWith(PeriodProof.FIRST_LINE)) {
+            } else if (PeriodProof.beginsOne(start)) {
                 return PeriodProof.decode(whole(in)).verify(roster);
             } else if (start.startsWith(ProvenOffence.FIRST_LINE)) {
                 return new FileVerdict.OfEvidence(ProvenOffence.fromFile(whole(in), roster));

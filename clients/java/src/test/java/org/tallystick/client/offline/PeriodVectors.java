@@ -1,6 +1,8 @@
 package org.tallystick.client.offline;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class PeriodVectors extends ProofVector.Maker {
     private static final int[] ALL_SEVEN = {0, 1, 2, 3, 4, 5, 6};
     private static final PeriodProof.Bounds EMPTY = new PeriodProof.Bounds(null, null, null);
 
-    private interface Word {
+    interface Word {
         PeriodProof.GroupWord on(Digest subject);
     }
 
@@ -52,8 +54,9 @@ final class PeriodVectors extends ProofVector.Maker {
         invalid("passed-off-as-empty", period(0, LATER, word, EMPTY), "goes on beyond");
         invalid("end-not-reached", period(0, LATER + 1, word, between(null, third)), "before the period's end");
         invalid("backwards", period(THIRD, SECOND, word, between(first, third)), "ends before it begins");
-        Word onOneBatch =
-                subject -> word.on(PeriodProof.subjectOf(SECOND, THIRD, List.of(EMPTY, between(first, third), EMPTY)));
+        List<PeriodProof.Bounds> oneBatch = List.of(EMPTY, between(first, third), EMPTY);
+        Word onOneBatch = subject -> word.on(PeriodProof.subjectOf(SECOND, THIRD, oneBatch, termsOf(oneBatch, THIRD)));
+        addTerms(oneBatch, onOneBatch);
         invalid("altered-time", period(SECOND, THIRD + 1, onOneBatch, between(first, third)), "signature is wrong");
         invalid("loosened-start", period(SECOND, THIRD, onOneBatch, between(null, third)), "signature is wrong");
         invalid("bytes-left-over", resized(good, 1), "not the proof of a period");
@@ -99,6 +102,41 @@ final class PeriodVectors extends ProofVector.Maker {
         addSeats();
         retireKeys();
         return vectors;
+    }
+
+    private void addTerms(List<PeriodProof.Bounds> oneBatch, Word onOneBatch) {
+        BiFunction<Word, PeriodProof.@Nullable Terms, byte[]> file =
+                (said, terms) -> period(proofFactory, SECOND, THIRD, List.of(said), oneBatch, terms);
+        List<Digest> hashes = List.of(second.hash());
+        valid("version-1", file.apply(word, null), "'lastHashes':['','','']");
+        valid(
+                "version-1-to-an-idle-end",
+                period(proofFactory, 0, LATER, List.of(word), List.of(EMPTY, between(null, third), EMPTY), null),
+                "'lastHashes':['','" + third.hash());
+        valid(
+                "cut-by-a-recovery",
+                file.apply(word, new PeriodProof.Terms(false, true, hashes)),
+                "'terms':{'ofACopy':false,'cutByARecovery':true}");
+        valid("of-a-copy", file.apply(word, new PeriodProof.Terms(true, false, hashes)), "'ofACopy':true");
+        invalid("passed-off-as-version-1", file.apply(onOneBatch, null), "signature is wrong");
+        invalid(
+                "altered-flag",
+                file.apply(onOneBatch, new PeriodProof.Terms(true, false, hashes)),
+                "signature is wrong");
+        invalid(
+                "altered-hash",
+                file.apply(onOneBatch, new PeriodProof.Terms(false, false, List.of(third.hash()))),
+                "signature is wrong");
+        invalid("hash-left-out", file.apply(word, new PeriodProof.Terms(false, false, List.of())), "one hash for each");
+        for (int early = 0; early <= 1; early++) {
+            long date = THIRD + PeriodProof.BACKDATING_MILLIS - early;
+            Word late =
+                    word(proofFactory, new TopicEnds.Draft(TOPIC_ID, 3, date, truth.heights()), ProofFactory.QUORUM);
+            valid(
+                    early == 0 ? "final" : "a-millisecond-from-final",
+                    file.apply(late, termsOf(oneBatch, THIRD)),
+                    "'closedUntilMillis':'" + (THIRD - early));
+        }
     }
 
     /** In each that is not conclusive, the keys in use could all be those of liars, and of honest nodes that were a moment behind. */
@@ -186,7 +224,7 @@ final class PeriodVectors extends ProofVector.Maker {
         return new PeriodProof.Bounds(proof, checkpoint, proof);
     }
 
-    private static Word word(ProofFactory exchange, TopicEnds.Draft draft, int... members) {
+    static Word word(ProofFactory exchange, TopicEnds.Draft draft, int... members) {
         return word(exchange, exchange.roster, draft, members);
     }
 
@@ -213,14 +251,36 @@ final class PeriodVectors extends ProofVector.Maker {
 
     private static byte[] period(
             ProofFactory exchange, long since, long until, List<Word> words, PeriodProof.Bounds... bounds) {
-        Digest subject = PeriodProof.subjectOf(since, until, List.of(bounds));
+        return period(exchange, since, until, words, List.of(bounds), termsOf(List.of(bounds), until));
+    }
+
+    /** In these vectors, an end from after the period follows its last message at once. */
+    private static PeriodProof.Terms termsOf(List<PeriodProof.Bounds> bounds, long until) {
+        List<Digest> lastHashes = bounds.stream()
+                .filter(of -> of.firstOffset() < of.nextOffset(until))
+                .map(of -> Objects.requireNonNullElse(
+                        of.lastHash(until),
+                        Objects.requireNonNull(of.after()).header().parent()))
+                .toList();
+        return new PeriodProof.Terms(false, false, lastHashes);
+    }
+
+    static byte[] period(
+            ProofFactory exchange,
+            long since,
+            long until,
+            List<Word> words,
+            List<PeriodProof.Bounds> bounds,
+            PeriodProof.@Nullable Terms terms) {
+        Digest subject = PeriodProof.subjectOf(since, until, bounds, terms);
         return new PeriodProof(
                         since,
                         until,
                         RosterProof.of(exchange.roster, 0),
                         List.of(exchange.placement()),
                         words.stream().map(word -> word.on(subject)).toList(),
-                        List.of(bounds))
+                        bounds,
+                        terms)
                 .encode();
     }
 }

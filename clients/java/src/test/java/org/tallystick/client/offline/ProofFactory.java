@@ -220,7 +220,7 @@ final class ProofFactory {
                 Stream.of(texts).map(ProofFactory::recordOf).toList());
     }
 
-    private static byte[] recordOf(String text) {
+    static byte[] recordOf(String text) {
         return new Content(null, text.getBytes(StandardCharsets.UTF_8), List.of(), null).encode(Compression.NONE);
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -81,10 +82,27 @@ class VectorsTest {
                     .formatted(entry.getKey().replaceAll("\\..*", ""), entry.getKey(), roster, verdict.toJson()));
         }
         Files.writeString(folder.resolve("vectors.json"), asJsonArray(index));
+        writeHandovers(folder);
         Files.writeString(folder.resolve("ed25519.json"), asJsonArray(signatures()));
         assertThat(contentsOf(COMMITTED))
                 .as("docs/vectors, whose README.md says how to renew it")
                 .containsExactlyInAnyOrderEntriesOf(contentsOf(folder));
+    }
+
+    private static void writeHandovers(Path folder) throws IOException {
+        var vectors = new HandoverVectors();
+        Path pool = Files.createDirectories(folder.resolve("handovers"));
+        RosterFile.write(pool.resolve("roster.json"), vectors.roster);
+        for (Map.Entry<String, byte[]> file : vectors.files.entrySet()) {
+            Files.write(pool.resolve(file.getKey()), file.getValue());
+        }
+        var cases = new ArrayList<>(vectors.named());
+        IntStream.range(0, 150).mapToObj(vectors::drawn).forEach(cases::add);
+        var lines = new ArrayList<String>();
+        for (HandoverVectors.Case one : cases) {
+            lines.add(vectors.jsonOf(one));
+        }
+        Files.writeString(folder.resolve("handovers.json"), asJsonArray(lines));
     }
 
     private static List<String> signatures() {

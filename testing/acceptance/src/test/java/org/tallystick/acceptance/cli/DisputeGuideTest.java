@@ -99,7 +99,8 @@ class DisputeGuideTest {
     void aPeriodIsHandedOverAndReadWithTheRosterAlone() throws IOException {
         type(2);
         assertThat(type(3).out())
-                .contains("WHOLE  case/quarter: 5 messages of customs.payments", "WHOLE  case/secrets: 2");
+                .contains("WHOLE  case/quarter: 5 messages of customs.payments", "WHOLE  case/secrets: 2")
+                .doesNotContain("NOTE");
         assertThat(Files.readString(folder.resolve("quarter.csv")))
                 .hasLineCount(6)
                 .contains(
@@ -109,7 +110,7 @@ class DisputeGuideTest {
 
     @Test
     @Order(3)
-    void whatAPeriodLacksIsNamedAndNoMessagesAreWritten() {
+    void whatAPeriodLacksIsNamedAndNoMessagesAreWritten() throws Exception {
         String fresh = "rm -rf copy; cp -r case/%s copy; %s; " + VERIFY + "copy --messages lacking.jsonl";
         rig.shell(fresh.formatted("quarter", "rm copy/*0001.export"))
                 .failedSaying("MISSING", "offsets 0 to 2 of partition 1");
@@ -119,7 +120,15 @@ class DisputeGuideTest {
         rig.shell(fresh.formatted("secrets", "truncate -s -1 copy/*.keys")).failedSaying(".keys is damaged");
         rig.shell(fresh.formatted("secrets", "truncate -s -32 copy/*.keys; printf %32s >>copy/*.keys"))
                 .failedSaying("offset 1 does not open");
+        SecondVerifier.check(folder, "roster.json", List.of("copy")).failedSaying("offset 1 does not open");
         assertThat(folder.resolve("lacking.jsonl")).doesNotExist();
+        rig.shell(
+                        "rm -rf copy; cp -r case/quarter copy; cp -r case/receipts copy; cp case/secrets/*.export copy/foreign; mv copy/whole.period copy/z;"
+                                + " cp copy/*0003.export copy/again; mv copy/*0001.export copy/renamed;"
+                                + VERIFY + "copy --messages once.jsonl")
+                .succeeded();
+        assertThat(valuesIn("once.jsonl"))
+                .containsExactly("early", "=cmd|' /C calc'!A0", "007", "says \"so\", twice", PAYMENT);
         rig.shell("rm -rf copy; cp -r case/quarter copy; head -c 500 copy/*0003.export >copy/.draft1.tmp; " + VERIFY
                         + "copy")
                 .succeeded();
@@ -222,15 +231,8 @@ class DisputeGuideTest {
         rig.tally("export customs.payments --since 90d --out late").failedSaying("has expired", "is whole since");
         tally("export customs.payments --out late");
 
-        try (Stream<Path> files = Files.walk(folder.resolve("case"))) {
-            var proofs = files.filter(Files::isRegularFile).map(Path::toString).filter(name -> !name.endsWith(".keys"));
-            SecondVerifier.check(
-                            folder,
-                            "roster.json",
-                            Stream.concat(proofs, Stream.of("opened.receipt", "late/whole.period"))
-                                    .toList())
-                    .succeeded();
-        }
+        SecondVerifier.check(folder, "roster.json", List.of("case", "opened.receipt", "late"))
+                .succeeded();
     }
 
     /** What thieves of those seats' founding keys could make of a true period. */
@@ -239,7 +241,8 @@ class DisputeGuideTest {
         PeriodProof real = ((FileVerdict.OfPeriod) ProofFiles.check(Files.readAllBytes(file), roster)).period();
         int partitions = real.bounds().size();
         var bounds = Collections.nCopies(partitions, new PeriodProof.Bounds(null, null, null));
-        Digest subject = PeriodProof.subjectOf(real.sinceMillis(), real.untilMillis(), bounds);
+        var terms = new PeriodProof.Terms(false, false, List.of());
+        Digest subject = PeriodProof.subjectOf(real.sinceMillis(), real.untilMillis(), bounds, terms);
         var nothing = new TopicEnds.Draft(
                 real.topic().firstPartition(), partitions, real.untilMillis(), Collections.nCopies(partitions, 0L));
         List<TopicEnds> words = IntStream.of(seats)
@@ -252,20 +255,17 @@ class DisputeGuideTest {
                         real.keys(),
                         real.placements(),
                         List.of(new PeriodProof.GroupWord(null, words)),
-                        bounds)
+                        bounds,
+                        terms)
                 .encode();
     }
 
     private void checkWithTheSecondVerifier(String period) throws Exception {
-        try (Stream<Path> files = Files.list(folder.resolve(period))) {
-            SecondVerifier.check(
-                            folder,
-                            "roster.json",
-                            files.map(Path::toString)
-                                    .filter(name -> !name.endsWith(".keys"))
-                                    .toList())
-                    .succeeded();
-        }
+        assertThat(SecondVerifier.check(folder, "roster.json", List.of(period))
+                        .succeeded()
+                        .lines()
+                        .getLast())
+                .contains("period-folder", "\"final\":true");
     }
 
     /** Returns what the proposal warned of. */

@@ -77,6 +77,12 @@ class SecondVerifierTest {
     }
 
     @Test
+    void bothAgreeOnEveryHandover() throws Exception {
+        assertThat(NodeJs.run("node", "clients/verifier-js/dist/test/handovers.js", "docs/vectors"))
+                .contains("agreed on " + vectors("handovers.json").size() + " hand-overs");
+    }
+
+    @Test
     void bothAgreeOnAHundredThousandDamagedForgedAndCraftedInputs() throws Exception {
         compare(0, "vectors");
         int originals = distinctInputs.size();
