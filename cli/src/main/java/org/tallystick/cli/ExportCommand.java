@@ -1,5 +1,8 @@
 package org.tallystick.cli;
 
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.ClientException;
+import java.util.concurrent.CompletionException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -127,7 +130,7 @@ final class ExportCommand implements Callable<Integer> {
             if (asksForAPeriod
                     || (!asksForAStretch
                             && (found.partitionCount() > 1 || outName.endsWith("/") || Files.isDirectory(out)))) {
-                exportPeriod(client, TopicArguments.latest(client, topic));
+                exportPeriod(client, reader, TopicArguments.latest(client, topic));
                 return 0;
             }
             if (partition == null && found.partitionCount() > 1) {
@@ -149,10 +152,11 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private void exportPeriod(TallyClient client, Topic found) throws IOException, InterruptedException {
+    private void exportPeriod(TallyClient client, ClientProfile reader, Topic found) throws IOException, InterruptedException {
         PeriodOptions.Times times = period.at(client, found);
+        List<Retention> retentions = ExpiredMessages.retentionsOf(found, client, reader);
         if (follows) {
-            new ExportFollower(client, found, out, withKeys, profile.timeout())
+            new ExportFollower(client, found, out, withKeys, profile.timeout(), retentions)
                     .follow(times, period.isSinceAnAge(), pause);
             return;
         }
@@ -160,17 +164,23 @@ final class ExportCommand implements Callable<Integer> {
         if (!isNew && !(Files.isDirectory(out) && PeriodFolder.filesIn(out).isEmpty())) {
             throw new FileAlreadyExistsException(out.toString());
         }
-        var folder = new PeriodFolder(client, found, requestFor(client, found, times), profile.timeout());
         SyncedFiles.createFolders(out);
+        PeriodFolder folder;
         try {
-            folder.write(out, withKeys, allowedExtra, true);
+            folder = written(client, found, times, retentions);
         } finally {
             if (isNew && PeriodFolder.filesIn(out).isEmpty()) {
                 Files.delete(out);
             }
         }
+        PeriodRequest request = folder.request();
         PeriodProof proof = folder.proof();
         System.out.println("Wrote " + out + ". Check it with `tally verify`.\n" + VerdictText.describe(proof));
+        if (proof.sinceMillis() > request.sinceMillis()) {
+            System.err.println("It has every message "
+                    + (times.sinceMillis() == null ? "that is kept" : "since " + Instant.ofEpochMilli(request.sinceMillis()))
+                    + ". But its proof begins later, at the checkpoint up to which a partition has been trimmed.");
+        }
         int members = client.roster().generation().size();
         if (proof.words().stream().anyMatch(said -> said.ends().size() < members)) {
             System.err.println(
@@ -182,9 +192,25 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private PeriodRequest requestFor(TallyClient client, Topic found, PeriodOptions.Times times) {
-        var kept = TrimPointsOfTopic.ask(client, found);
-        long keptMillis = kept.wholeSinceMillis();
+    /** All that is kept begins with the messages that are next to expire, so a trim may spoil a try. */
+    private PeriodFolder written(TallyClient client, Topic found, PeriodOptions.Times times, List<Retention> retentions)
+            throws IOException, InterruptedException {
+        for (int triesLeft = times.sinceMillis() == null ? 2 : 0; ; triesLeft--) {
+            try {
+                PeriodRequest request = requestFor(client, found, times, ExpiredMessages.ask(client, found, retentions));
+                var folder = new PeriodFolder(client, found, request, profile.timeout());
+                folder.write(out, withKeys, allowedExtra, true);
+                return folder;
+            } catch (ClientException | CompletionException e) {
+                if (triesLeft == 0 || !(Tally.unwrap(e) instanceof ClientException refusal && refusal.failure() == Failure.GAP)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private PeriodRequest requestFor(TallyClient client, Topic found, PeriodOptions.Times times, ExpiredMessages expired) {
+        long keptMillis = expired.keptSinceMillis();
         long nowMillis = TimeConverter.nowMillis(client, found.groupOf(0));
         long sinceMillis = Objects.requireNonNullElse(times.sinceMillis(), keptMillis);
         long untilMillis = Objects.requireNonNullElse(times.untilMillis(), nowMillis);
@@ -201,7 +227,7 @@ final class ExportCommand implements Callable<Integer> {
         // Without a beginning it has every message that is kept, also from before the time since which all partitions
         // are whole.
         return new PeriodRequest(
-                sinceMillis, untilMillis, times.sinceMillis() == null ? kept.firstOffsets() : Map.of(), false);
+                sinceMillis, untilMillis, times.sinceMillis() == null ? expired.firstOffsets() : expired.firstOffsetsSince(sinceMillis), false);
     }
 
     private ChainAudit.Extent export(

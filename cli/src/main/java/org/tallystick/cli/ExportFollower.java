@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import org.tallystick.ledger.log.Retention;
+import java.util.List;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -51,6 +53,7 @@ final class ExportFollower {
     private final Path folder;
     private final boolean withKeys;
     private final Duration patience;
+    private final List<Retention> retentions;
     private Topic topic;
     private long sinceMillis;
 
@@ -63,7 +66,8 @@ final class ExportFollower {
     /** Whether the next period is written even if it is empty. An age names another time at each start, so the copy must hold the first. */
     private boolean mustNoteItsBeginning;
 
-    ExportFollower(TallyClient client, Topic topic, Path folder, boolean withKeys, Duration patience) {
+    ExportFollower(TallyClient client, Topic topic, Path folder, boolean withKeys, Duration patience, List<Retention> retentions) {
+this.retentions = retentions;
         this.client = client;
         this.topic = topic;
         this.folder = folder;
@@ -137,9 +141,11 @@ final class ExportFollower {
         Map<Integer, Long> offsets = offsetsAfterTheLast();
         String passed = "";
         if (mayPassAGap) {
-            Map<Integer, Long> kept = TrimPointsOfTopic.ask(client, topic).firstOffsets();
+            Map<Integer, Long> kept = ExpiredMessages.ask(client, topic, retentions).firstOffsets();
             passed = expiredOf(offsets, kept);
             kept.forEach((index, offset) -> offsets.merge(index, offset, Math::max));
+        } else if (last == null) {
+            offsets.putAll(ExpiredMessages.ask(client, topic, retentions).firstOffsetsSince(sinceMillis));
         }
         var period =
                 new PeriodFolder(client, topic, new PeriodRequest(sinceMillis, untilMillis, offsets, true), patience);
@@ -225,16 +231,16 @@ final class ExportFollower {
 
     /** A trim that only came at a bad moment has cost nothing that was asked for. */
     private void endureOrThrowGap(ClientException gap, long endMillis) {
-        var kept = TrimPointsOfTopic.ask(client, topic);
+        var kept = ExpiredMessages.ask(client, topic, retentions);
         String expired = expiredOf(offsetsAfterTheLast(), kept.firstOffsets());
         if (!expired.isEmpty() && !mayPassAGap) {
             throw new CommandException("Part of the period has expired. The copy ends at "
                     + Instant.ofEpochMilli(sinceMillis) + ", and lacks " + expired
                     + ". To go on with all that is kept, pass a later time than that as --since.");
         }
-        if ((last == null && !mayPassAGap) || kept.wholeSinceMillis() >= endMillis) {
+        if ((last == null && !mayPassAGap) || kept.provenSinceMillis() >= endMillis) {
             throw new CommandException(gap.getMessage() + " " + topic.name() + " is whole since "
-                    + Instant.ofEpochMilli(kept.wholeSinceMillis())
+                    + Instant.ofEpochMilli(kept.keptSinceMillis())
                     + ". Without --since and --until, the copy takes all that is kept.");
         }
         System.err.println(SafeText.printable("It will try again. " + gap.getMessage()));

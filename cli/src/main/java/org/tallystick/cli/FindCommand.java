@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.ledger.log.Retention;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -82,7 +83,10 @@ final class FindCommand implements Callable<Integer> {
                     .filter(index -> partition == null || index == partition)
                     .mapToObj(index -> new TopicPartition(topicName, index))
                     .toList();
-            var scan = new TopicScan(client, partitions, period.at(client, topic));
+            PeriodOptions.Times times = period.at(client, topic);
+            List<Retention> retentions =
+                    times.sinceMillis() == null ? List.of() : ExpiredMessages.retentionsOf(topic, client, reader);
+            var scan = new TopicScan(client, partitions, times, retentions);
             if (confirmed.isEmpty()) {
                 scan.doubts().add("Too few members answered to be sure that the topic has no further partitions.");
             }

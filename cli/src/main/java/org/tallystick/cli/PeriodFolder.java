@@ -56,6 +56,10 @@ final class PeriodFolder {
         period = client.provePeriod(topic, request, patience, auditor);
     }
 
+    PeriodRequest request() {
+ return request;
+}
+
     PeriodProof proof() {
         return period;
     }

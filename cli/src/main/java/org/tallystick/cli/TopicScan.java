@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.ledger.log.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,9 +39,9 @@ final class TopicScan {
     private final Set<String> doubts = new ConcurrentSkipListSet<>();
     private volatile boolean isStopped;
 
-    TopicScan(TallyClient client, List<TopicPartition> partitions, PeriodOptions.Times times) {
+    TopicScan(TallyClient client, List<TopicPartition> partitions, PeriodOptions.Times times, List<Retention> retentions) {
         List<CompletableFuture<Stretch>> asked = partitions.stream()
-                .map(partition -> stretchOf(client, partition, times))
+                .map(partition -> stretchOf(client, partition, times, retentions))
                 .toList();
         stretches = asked.stream()
                 .map(CompletableFuture::join)
@@ -49,7 +50,7 @@ final class TopicScan {
     }
 
     private CompletableFuture<Stretch> stretchOf(
-            TallyClient client, TopicPartition partition, PeriodOptions.Times times) {
+            TallyClient client, TopicPartition partition, PeriodOptions.Times times, List<Retention> retentions) {
         Long since = times.sinceMillis();
         Long until = times.untilMillis();
         CompletableFuture<Long> from =
@@ -59,9 +60,7 @@ final class TopicScan {
             if (span.possiblyStale()) {
                 doubts.add("Too few members answered to be sure that there are no newer messages.");
             }
-            if (since != null
-                    && span.start().nextOffset() > 0
-                    && span.start().batch().timeMillis() >= since) {
+            if (since != null && since < ExpiredMessages.keptSinceMillis(span, retentions)) {
                 doubts.add("Part of the period has expired.");
             }
             CompletableFuture<Long> end = until == null

@@ -21,7 +21,7 @@ import org.tallystick.consensus.intake.RequestTimers;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 
-/** What operators are shown of a replica. It only reads, and nothing that the replica does depends on it. Use it on the replica's thread. */
+/** What operators and clients are shown of a replica. It only reads, and nothing that the replica does depends on it. Use it on the replica's thread. */
 public final class ReplicaGauges {
     private final Environment env;
     private final Core core;
@@ -58,6 +58,19 @@ public final class ReplicaGauges {
         this.requestTimers = requestTimers;
         this.catchUp = catchUp;
         this.lostGovernance = lostGovernance;
+    }
+
+    /**
+     * How high the batches go that it has voted for, and that may still be certified. Once the log is so high, none of them is left. A
+     * batch that it has let go of counts as the next height, since any further certificate makes it void, and one is then due.
+     */
+    public long heightBacked(int id) {
+        Partition partition = partitions.get(id);
+        return partition == null
+                ? 0
+                : Math.max(
+                        partition.chain.tipHeight(),
+                        partition.certifiedHeight() + (timeout.timesOf(partition).hasAbandoned() ? 1 : 0));
     }
 
     /** How many authority keys in use have signed its last recovery, or 0 if it can prove none. */

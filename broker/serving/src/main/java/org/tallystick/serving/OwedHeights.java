@@ -24,12 +24,15 @@ final class OwedHeights {
 
     private record Wait(long owed, long lastSweep, LongConsumer caller) {}
 
+    /** @param backed also covers what the replica has only prepared */
+    private record Heights(IntToLongFunction owed, IntToLongFunction backed) {}
+
     private final Shard shard;
     /** By partition. The callers bound their number. */
     private Map<Integer, List<LongConsumer>> waiting = new TreeMap<>();
 
     /** Their partitions are among the keys of {@link #waiting}. */
-    private final List<Consumer<IntToLongFunction>> waitingForMany = new ArrayList<>();
+    private final List<Consumer<Heights>> waitingForMany = new ArrayList<>();
 
     /** By partition, oldest first. In an outage every question waits here, so a wait costs nothing until it ends. */
     private final Map<Integer, ArrayDeque<Wait>> uncertified = new TreeMap<>();
@@ -53,6 +56,10 @@ final class OwedHeights {
 
     /** Like {@link #ask} for many partitions, but it waits for no certificate. One that is not hosted here is owed nothing. */
     void askWithoutWaiting(List<Integer> partitions, Consumer<IntToLongFunction> onHeights) {
+        askForMany(partitions, heights -> onHeights.accept(heights.owed));
+    }
+
+    private void askForMany(List<Integer> partitions, Consumer<Heights> onHeights) {
         for (int partition : partitions) {
             if (shard.heights.isHosted(partition)) {
                 waiting.computeIfAbsent(partition, _ -> new ArrayList<>(0));
@@ -64,17 +71,17 @@ final class OwedHeights {
 
     /**
      * Like {@link #askWithoutWaiting}, but it waits a while for what is owed in the governance log. It tells whether all of that has been
-     * announced.
+     * announced. Its heights also cover what is only prepared, since a later view can certify that with its old date.
      */
     void askWithDecisions(List<Integer> partitions, BiConsumer<IntToLongFunction, Boolean> onHeights) {
         int log = Catalog.GOVERNANCE_PARTITION;
         waiting.computeIfAbsent(log, _ -> new ArrayList<>(0));
-        askWithoutWaiting(
+        askForMany(
                 partitions,
-                owed -> awaitCertificate(
+                heights -> awaitCertificate(
                         log,
-                        owed.applyAsLong(log),
-                        decisions -> onHeights.accept(owed, decisions <= shard.heights.of(log))));
+                        heights.owed.applyAsLong(log),
+                        decisions -> onHeights.accept(heights.backed, decisions <= shard.heights.of(log))));
     }
 
     private void askReplica() {
@@ -84,26 +91,34 @@ final class OwedHeights {
         isAsking = true;
         Map<Integer, List<LongConsumer>> asked = waiting;
         waiting = new TreeMap<>();
-        List<Consumer<IntToLongFunction>> askedForMany = List.copyOf(waitingForMany);
+        List<Consumer<Heights>> askedForMany = List.copyOf(waitingForMany);
         waitingForMany.clear();
         int[] partitions = asked.keySet().stream().mapToInt(Integer::intValue).toArray();
-        shard.host.withHeightsOwed(heightOwed -> {
-            long[] heights = Arrays.stream(partitions).mapToLong(heightOwed).toArray();
-            shard.thread.execute(() -> onHeights(asked, askedForMany, partition -> {
-                int index = Arrays.binarySearch(partitions, partition);
-                return index < 0 ? 0 : heights[index];
-            }));
+        shard.host.withHeightsOwed((owed, backed) -> {
+            var heights = new Heights(
+                    frozen(partitions, owed),
+                    frozen(partitions, id -> Math.max(owed.applyAsLong(id), backed.applyAsLong(id))));
+            shard.thread.execute(() -> onHeights(asked, askedForMany, heights));
         });
+    }
+
+    /** Asks at once, so that the result can be used on another thread. */
+    private static IntToLongFunction frozen(int[] partitions, IntToLongFunction heightOf) {
+        long[] heights = Arrays.stream(partitions).mapToLong(heightOf).toArray();
+        return partition -> {
+            int index = Arrays.binarySearch(partitions, partition);
+            return index < 0 ? 0 : heights[index];
+        };
     }
 
     private void onHeights(
             Map<Integer, List<LongConsumer>> asked,
-            List<Consumer<IntToLongFunction>> askedForMany,
-            IntToLongFunction owed) {
+            List<Consumer<Heights>> askedForMany,
+            Heights heights) {
         isAsking = false;
         asked.forEach((partition, callers) ->
-                callers.forEach(caller -> awaitCertificate(partition, owed.applyAsLong(partition), caller)));
-        askedForMany.forEach(caller -> caller.accept(owed));
+                callers.forEach(caller -> awaitCertificate(partition, heights.owed.applyAsLong(partition), caller)));
+        askedForMany.forEach(caller -> caller.accept(heights));
         askReplica();
         shard.settle();
     }

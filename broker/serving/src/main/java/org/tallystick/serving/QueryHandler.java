@@ -325,7 +325,7 @@ final class QueryHandler {
         });
     }
 
-    /** The date is read first, so the heights cover all that had been attested by then. */
+    /** The date is read first, so the heights cover all that had been prepared by then. */
     private void giveWord(ToNode.EndsQuery query) {
         long dateMillis = Math.max(0, shard.host.dateMillis());
         var topic = new TopicLayout.Bare(shard.placements.of(query.topic()));

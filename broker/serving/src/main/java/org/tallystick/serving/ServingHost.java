@@ -64,8 +64,8 @@ public interface ServingHost {
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);
 
-    /** The same, for a task that is given {@link Replica#heightOwed}. A shard has one unfinished. */
-    void withHeightsOwed(Consumer<IntToLongFunction> task);
+    /** The same, for a task that is given {@link Replica#heightOwed} and {@code ReplicaGauges.heightBacked}. A shard has one unfinished. */
+    void withHeightsOwed(BiConsumer<IntToLongFunction, IntToLongFunction> task);
 
     /**
      * Has the group's members sign their standings over a challenge that covers the nonce. Calls back once, on any thread, with the path

@@ -97,6 +97,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final List<AuthenticSlice> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
     final Map<Integer, Long> heightsOwed = new TreeMap<>();
+    final Map<Integer, Long> heightsBacked = new TreeMap<>();
     final Inspector inspector;
     final App customs;
     final App bank;
@@ -469,8 +470,8 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public void withHeightsOwed(Consumer<IntToLongFunction> task) {
-        task.accept(partition -> heightsOwed.getOrDefault(partition, 0L));
+    public void withHeightsOwed(BiConsumer<IntToLongFunction, IntToLongFunction> task) {
+        task.accept(partition -> heightsOwed.getOrDefault(partition, 0L), partition -> heightsBacked.getOrDefault(partition, 0L));
     }
 
     @Override

@@ -237,6 +237,17 @@ class QueryHandlerTest {
     }
 
     @Test
+    void theWordOnATopicsEndsAlsoCoversWhatIsOnlyPrepared() {
+        node.heightsBacked.put(2, 4L);
+        client.ask(new ToNode.EndsQuery(1, "cargo", Accumulator.EMPTY_ROOT));
+        node.run();
+
+        assertThat(client.received(ToClient.Ends.class))
+                .extracting(answer -> answer.ends().heights())
+                .containsExactly(List.of(0L, 4L, 0L, 0L, 0L, 0L, 0L, 0L));
+    }
+
+    @Test
     void noWordLeavesOutAGrowthThatTheNodeHasAttested() {
         String topic = "member-0.cargo";
         node.createTopic(topic, 8);

@@ -159,6 +159,11 @@ public final class PartitionTimes {
         return abandonedAt + leadersLeft;
     }
 
+    /** True if it has let go of a batch since the last certificate. Liars may still get that one certified. */
+    public boolean hasAbandoned() {
+        return abandonedAt != Clock.NEVER;
+    }
+
     public long certifiedAt() {
         return certifiedAt;
     }

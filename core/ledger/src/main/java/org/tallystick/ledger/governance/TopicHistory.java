@@ -1,5 +1,7 @@
 package org.tallystick.ledger.governance;
 
+import org.tallystick.ledger.log.Retention;
+import java.util.List;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,15 @@ public final class TopicHistory {
             version = version.earlier();
         }
         return version.topic();
+    }
+
+    /** Each that it has ever had. */
+    public List<Retention> retentions() {
+        var all = new ArrayList<Retention>();
+        for (Version version = newest; version != null; version = version.earlier()) {
+            all.add(version.topic().retention());
+        }
+        return all;
     }
 
     /** {@link Long#MAX_VALUE} while it exists. */

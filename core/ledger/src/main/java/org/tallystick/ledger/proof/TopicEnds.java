@@ -13,11 +13,11 @@ import org.tallystick.ledger.roster.Roster;
 
 /**
  * A node's signed word on how far a topic had come. An idle partition has no later batch that could show where it ends, and no batch shows
- * how many partitions there are. But a quorum has attested whatever is acknowledged, so any quorum of these words has an honest one that covers it.
+ * how many partitions there are. But a quorum has prepared whatever can be certified, so any quorum of these words has an honest one that covers it.
  *
  * @param epoch that of the latest roster that the node knew
  * @param topic the ID of its first partition
- * @param heights for each of the topic's partitions that the node's group hosts, in order: it had attested no higher batch by that date
+ * @param heights for each of the topic's partitions that the node's group hosts, in order: by that date it had voted for no higher batch that could still be certified
  */
 public record TopicEnds(
         int member, int epoch, int topic, int partitionCount, long dateMillis, List<Long> heights, Signature signature)
