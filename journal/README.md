@@ -59,7 +59,7 @@ Read these first.
 | [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) and [rows-without-a-vote](rows-without-a-vote.md) |
 | [rows-without-a-vote](rows-without-a-vote.md) | A renewal takes over its predecessor's row, and each member assigns a fixed stock of further rows. | Holds |
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
-| [handing-over-a-period](handing-over-a-period.md) | Certified headers enclose a period, and a quorum's signed word closes its idle ends and counts its partitions. | Holds |
+| [handing-over-a-period](handing-over-a-period.md) | Certified headers enclose a period, and a quorum's signed word closes its idle ends and counts its partitions. | Amended by [PROOF-301](bugs/bug-proof-301.md), [PROOF-304](bugs/bug-proof-304.md) and [KN-14](bugs/bug-kn-14.md) |
 | [proofs-that-outlast-their-keys](proofs-that-outlast-their-keys.md) | One hash in the governance log lets an archive be judged by the roster of that epoch. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |

@@ -882,3 +882,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-303](bug-rev-303.md) | REV-303: `anchor` reported success for a stamp that a recovery had lost |
 | [bug-proof-305](bug-proof-305.md) | PROOF-305, REV-311: `anchor` called true receipts expired or forged |
 | [bug-proof-302](bug-proof-302.md) | PROOF-302, SPEC-302: a message's text became a formula in the CSV |
+| [bug-proof-301](bug-proof-301.md) | PROOF-301: a `WHOLE` period held the messages of a branch that a recovery had given up |
+| [bug-proof-304](bug-proof-304.md) | PROOF-303, PROOF-304, REV-307, PAGE-301 to PAGE-304: a hand-over was judged file by file, and by names |
+| [bug-kn-14](bug-kn-14.md) | KN-14: a `WHOLE` period lacked a message that was dated inside it |
+| [bug-rev-302](bug-rev-302.md) | REV-302, OUT-303: a checkpoint's time was taken for that of an expired message |
+| [bug-out-302](bug-out-302.md) | OUT-302: a follower skipped messages in silence after a stop |
+| [bug-rev-309](bug-rev-309.md) | REV-309: `find` missed a partition and exited 0 |
