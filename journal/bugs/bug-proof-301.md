@@ -7,7 +7,7 @@
 **Cause.** Exports were matched to the proof by partition and offsets alone. A lost batch keeps its certificate.
 
 **Fix.** A period of version 2 has `Terms`, which the nodes' words cover. They hold the hash of the batch with each partition's last message, and an export counts only if it has that batch. One hash binds all before it, so one export must hold a partition's whole part.
-They also say whether a recovery may have cut into the period. A recovery bears no date, so `PeriodProver.isCutIn` says yes unless the signed bases show otherwise. It can say yes for a quiet topic long after a recovery.
+They also say whether a recovery may have cut into the period. A recovery bears no date, so `RecoveryCut` says yes unless the signed bases show otherwise. It can say yes for a quiet topic long after a recovery.
 A file of version 1 is bound where its end happens to be that batch. Its verdict always has a `NOTE` on what it cannot show.
 
 | Option | Why it lost or won |
@@ -18,6 +18,6 @@ A file of version 1 is bound where its end happens to be that batch. Its verdict
 
 **What is left.** A reader that writes a proof by hand can still name a lost branch, if that is at least as high as the log, and can leave out the mark of the recovery. The nodes sign whatever subject they are given.
 
-**Tests.** `HandoverTest.anExportOfALostBranchDoesNotStandInForAPart`, and the vectors `altered-hash`, `altered-flag` and `passed-off-as-version-1`.
+**Tests.** `HandoverTest.anExportOfALostBranchDoesNotStandInForAPart`, `RecoveryCutTest`, and the vectors `altered-hash`, `altered-flag` and `passed-off-as-version-1`.
 
 **Cost.** 32 bytes for each partition with messages, and one more look-up where its last batch is not the end. Verifiers of the last release cannot read version 2.

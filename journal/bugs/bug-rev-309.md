@@ -8,4 +8,6 @@
 
 **Fix.** It takes the count from the list of topics, and exits 1 with "There may be others" unless a quorum has confirmed that list. It now also asks for a partition's trim point after it has looked up `--since`, and no longer before. A trim between the two had gone unnoticed.
 
+**Test.** The end of `RevocationInEveryGroupTest.aRevocationSucceedsOnlyOnceItHoldsWithoutGroupZero`, which has group 0 down anyway.
+
 **Cost.** One more question to group 0. While that group is down, only a search of one partition can exit 0.

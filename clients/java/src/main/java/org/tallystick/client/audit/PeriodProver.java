@@ -1,5 +1,7 @@
 package org.tallystick.client.audit;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,33 +187,13 @@ public final class PeriodProver {
         }
     }
 
-    /**
-     * A recovery bears no date. It is known to be earlier than the period if the topic, or a batch from before the period, came after it.
-     * And it has spared the period in a partition where it kept a batch from after the period.
-     */
     private boolean isCutIn(int group, List<PeriodProof.Bounds> bounds, long untilMillis) {
         List<Integer> hosted = PeriodProof.indexesIn(topic, group);
-        RecoveryBases last = auditor.recoveryOf(logs.get(hosted.get(0)));
-        for (RecoveryBases recovery :
-                Stream.concat(Stream.of(last), last.earlier().stream()).toList()) {
-            boolean isEarlier = recovery.number() == 0
-                    || (group == GroupTree.ROOT
-                            && recovery.of(Catalog.GOVERNANCE_PARTITION).height() < createdAtHeight);
-            boolean hasSparedAll = true;
-            for (int index : hosted) {
-                long keptHeight = recovery.of(topic.partitionId(index)).height();
-                ChainHead start = bounds.get(index).start();
-                CertifiedHeader end = bounds.get(index).after();
-                isEarlier |= start != null && start.height() > keptHeight;
-                hasSparedAll &= end != null
-                        && end.header().timeMillis() >= untilMillis
-                        && end.header().height() <= keptHeight;
-            }
-            if (!isEarlier && !hasSparedAll) {
-                return true;
-            }
-        }
-        return false;
+        return RecoveryCut.mayHaveCut(
+                auditor.recoveryOf(logs.get(hosted.get(0))),
+                hosted.stream().collect(Collectors.toMap(topic::partitionId, bounds::get)),
+                group == GroupTree.ROOT ? createdAtHeight : 0,
+                untilMillis);
     }
 
     private Enclosed enclose(int index, PeriodRequest request, @Nullable Enclosed drafted) throws InterruptedException {

@@ -47,6 +47,8 @@ class RevocationInEveryGroupTest {
     @Test
     void aRevocationSucceedsOnlyOnceItHoldsWithoutGroupZero() {
         tally("topic create wide --partitions 2 --spread 2").succeeded();
+        tally("topic create narrow --groups 1").succeeded();
+        start("publish narrow").type("an order\n").finish().succeeded();
         as(0, "credential issue stolen --out stolen.profile").succeeded();
         publish("before", " --profile stolen.profile").succeeded();
 
@@ -68,6 +70,9 @@ class RevocationInEveryGroupTest {
         Result read = tally("subscribe wide --from-beginning --max 1 --idle 10 --profile stolen.profile");
         assertThat(read.exitCode()).isNotZero();
         assertThat(read.lines()).isEmpty();
+
+        // Only group 0 knows whether a topic has grown.
+        tally("find narrow --contains order --timeout 10").failedSaying("an order", "no further partitions");
     }
 
     @Test
