@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.roster.GroupTree;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -13,6 +12,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.GroupTree;
 
 /**
  * How late the messages that a topic has dropped can be dated. A trim point's time is a bound, but a poor one in a partition that has
@@ -37,13 +37,12 @@ record ExpiredMessages(List<LogSpan> spans, List<Retention> retentions) {
         if (reader.credential().app().isGuest()) {
             return List.of();
         }
-        return client.governance()
+        return TopicArguments.ifAnswered(client.governance()
                 .readConfirmed(catalog -> catalog.historyOf(topic.firstPartition())
-                        .filter(_ -> catalog.recoveries().all().stream().noneMatch(recovery -> recovery.plan().group() == GroupTree.ROOT))
+                        .filter(_ -> catalog.recoveries().all().stream()
+                                .noneMatch(recovery -> recovery.plan().group() == GroupTree.ROOT))
                         .map(TopicHistory::retentions)
-                        .orElse(List.of()))
-                .join()
-                .orElse(List.of());
+                        .orElse(List.of()))).flatMap(confirmed -> confirmed).orElse(List.of());
     }
 
     /** The earliest time from which that partition surely has all its messages. */
@@ -85,13 +84,15 @@ record ExpiredMessages(List<LogSpan> spans, List<Retention> retentions) {
 
     /** The same for those partitions that have all messages since that time, although their trim point is later. */
     Map<Integer, Long> firstOffsetsSince(long millis) {
-        return firstOffsetsWhere(span -> keptSinceMillis(span, retentions) <= millis && millis < provenSinceMillis(span));
+        return firstOffsetsWhere(
+                span -> keptSinceMillis(span, retentions) <= millis && millis < provenSinceMillis(span));
     }
 
     private Map<Integer, Long> firstOffsetsWhere(Predicate<LogSpan> isWanted) {
         return spans.stream()
                 .filter(isWanted)
                 .collect(Collectors.toMap(
-                        span -> span.start().topicPartition().partition(), span -> span.start().nextOffset()));
+                        span -> span.start().topicPartition().partition(),
+                        span -> span.start().nextOffset()));
     }
 }

@@ -1,8 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.ClientException;
-import java.util.concurrent.CompletionException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,12 +10,14 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.audit.PeriodRequest;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.PeriodProof;
@@ -152,7 +151,8 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private void exportPeriod(TallyClient client, ClientProfile reader, Topic found) throws IOException, InterruptedException {
+    private void exportPeriod(TallyClient client, ClientProfile reader, Topic found)
+            throws IOException, InterruptedException {
         PeriodOptions.Times times = period.at(client, found);
         List<Retention> retentions = ExpiredMessages.retentionsOf(found, client, reader);
         if (follows) {
@@ -178,7 +178,9 @@ final class ExportCommand implements Callable<Integer> {
         System.out.println("Wrote " + out + ". Check it with `tally verify`.\n" + VerdictText.describe(proof));
         if (proof.sinceMillis() > request.sinceMillis()) {
             System.err.println("It has every message "
-                    + (times.sinceMillis() == null ? "that is kept" : "since " + Instant.ofEpochMilli(request.sinceMillis()))
+                    + (times.sinceMillis() == null
+                            ? "that is kept"
+                            : "since " + Instant.ofEpochMilli(request.sinceMillis()))
                     + ". But its proof begins later, at the checkpoint up to which a partition has been trimmed.");
         }
         int members = client.roster().generation().size();
@@ -197,19 +199,22 @@ final class ExportCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         for (int triesLeft = times.sinceMillis() == null ? 2 : 0; ; triesLeft--) {
             try {
-                PeriodRequest request = requestFor(client, found, times, ExpiredMessages.ask(client, found, retentions));
+                PeriodRequest request =
+                        requestFor(client, found, times, ExpiredMessages.ask(client, found, retentions));
                 var folder = new PeriodFolder(client, found, request, profile.timeout());
                 folder.write(out, withKeys, allowedExtra, true);
                 return folder;
             } catch (ClientException | CompletionException e) {
-                if (triesLeft == 0 || !(Tally.unwrap(e) instanceof ClientException refusal && refusal.failure() == Failure.GAP)) {
+                if (triesLeft == 0
+                        || !(Tally.unwrap(e) instanceof ClientException refusal && refusal.failure() == Failure.GAP)) {
                     throw e;
                 }
             }
         }
     }
 
-    private PeriodRequest requestFor(TallyClient client, Topic found, PeriodOptions.Times times, ExpiredMessages expired) {
+    private PeriodRequest requestFor(
+            TallyClient client, Topic found, PeriodOptions.Times times, ExpiredMessages expired) {
         long keptMillis = expired.keptSinceMillis();
         long nowMillis = TimeConverter.nowMillis(client, found.groupOf(0));
         long sinceMillis = Objects.requireNonNullElse(times.sinceMillis(), keptMillis);
@@ -227,7 +232,10 @@ final class ExportCommand implements Callable<Integer> {
         // Without a beginning it has every message that is kept, also from before the time since which all partitions
         // are whole.
         return new PeriodRequest(
-                sinceMillis, untilMillis, times.sinceMillis() == null ? expired.firstOffsets() : expired.firstOffsetsSince(sinceMillis), false);
+                sinceMillis,
+                untilMillis,
+                times.sinceMillis() == null ? expired.firstOffsets() : expired.firstOffsetsSince(sinceMillis),
+                false);
     }
 
     private ChainAudit.Extent export(

@@ -1,7 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.log.Retention;
-import java.util.List;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +12,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +32,7 @@ import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedHeader;
 
 /**
@@ -66,8 +66,14 @@ final class ExportFollower {
     /** Whether the next period is written even if it is empty. An age names another time at each start, so the copy must hold the first. */
     private boolean mustNoteItsBeginning;
 
-    ExportFollower(TallyClient client, Topic topic, Path folder, boolean withKeys, Duration patience, List<Retention> retentions) {
-this.retentions = retentions;
+    ExportFollower(
+            TallyClient client,
+            Topic topic,
+            Path folder,
+            boolean withKeys,
+            Duration patience,
+            List<Retention> retentions) {
+        this.retentions = retentions;
         this.client = client;
         this.topic = topic;
         this.folder = folder;
@@ -141,7 +147,8 @@ this.retentions = retentions;
         Map<Integer, Long> offsets = offsetsAfterTheLast();
         String passed = "";
         if (mayPassAGap) {
-            Map<Integer, Long> kept = ExpiredMessages.ask(client, topic, retentions).firstOffsets();
+            Map<Integer, Long> kept =
+                    ExpiredMessages.ask(client, topic, retentions).firstOffsets();
             passed = expiredOf(offsets, kept);
             kept.forEach((index, offset) -> offsets.merge(index, offset, Math::max));
         } else if (last == null) {

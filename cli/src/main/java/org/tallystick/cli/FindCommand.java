@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.log.Retention;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -57,8 +57,8 @@ final class PeriodFolder {
     }
 
     PeriodRequest request() {
- return request;
-}
+        return request;
+    }
 
     PeriodProof proof() {
         return period;

@@ -1,9 +1,12 @@
 package org.tallystick.cli;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.model.TopicList;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.governance.GuestRights;
@@ -44,10 +47,23 @@ final class TopicArguments {
 
     /** Empty unless a quorum confirms that it has no further partitions. */
     static Optional<Topic> confirmed(TallyClient client, String name) {
-        TopicList list = client.listTopics().join();
-        return list.topics().stream()
-                .filter(topic -> !list.possiblyStale() && topic.name().equals(name))
+        return ifAnswered(client.listTopics()).filter(list -> !list.possiblyStale()).stream()
+                .flatMap(list -> list.topics().stream())
+                .filter(topic -> topic.name().equals(name))
                 .findFirst();
+    }
+
+    /** Empty if too few members answer. */
+    static <T> Optional<T> ifAnswered(CompletableFuture<T> question) {
+        try {
+            return Optional.of(question.join());
+        } catch (CompletionException e) {
+            if (Tally.unwrap(e) instanceof ClientException refusal
+                    && (refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == Failure.TIMED_OUT)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     static Topic find(TallyClient client, String name, @Nullable Integer partition) {

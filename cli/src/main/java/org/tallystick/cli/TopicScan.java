@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.log.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +22,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Retention;
 
 /**
  * Reads all that some partitions hold between two times. Verifying is the work, so several clients share it, each with a thread and a
@@ -39,7 +39,11 @@ final class TopicScan {
     private final Set<String> doubts = new ConcurrentSkipListSet<>();
     private volatile boolean isStopped;
 
-    TopicScan(TallyClient client, List<TopicPartition> partitions, PeriodOptions.Times times, List<Retention> retentions) {
+    TopicScan(
+            TallyClient client,
+            List<TopicPartition> partitions,
+            PeriodOptions.Times times,
+            List<Retention> retentions) {
         List<CompletableFuture<Stretch>> asked = partitions.stream()
                 .map(partition -> stretchOf(client, partition, times, retentions))
                 .toList();

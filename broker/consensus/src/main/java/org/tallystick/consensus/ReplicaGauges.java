@@ -70,7 +70,8 @@ public final class ReplicaGauges {
                 ? 0
                 : Math.max(
                         partition.chain.tipHeight(),
-                        partition.certifiedHeight() + (timeout.timesOf(partition).hasAbandoned() ? 1 : 0));
+                        partition.certifiedHeight()
+                                + (timeout.timesOf(partition).hasAbandoned() ? 1 : 0));
     }
 
     /** How many authority keys in use have signed its last recovery, or 0 if it can prove none. */

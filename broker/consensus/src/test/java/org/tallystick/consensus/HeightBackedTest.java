@@ -41,14 +41,16 @@ class HeightBackedTest {
         exchange.network = (_, _, _) -> false;
         exchange.runFor(45 * SECOND);
 
-        assertThat(replicas()).allSatisfy(replica -> assertThat(replica.heightOwed(PARTITION)).isZero());
+        assertThat(replicas())
+                .allSatisfy(replica -> assertThat(replica.heightOwed(PARTITION)).isZero());
         assertThat(replicas())
                 .filteredOn(replica -> replica.gauges().heightBacked(PARTITION) > 0)
                 .as("so many that every quorum has one")
                 .hasSizeGreaterThan(2);
 
         exchange.network = (_, _, _) -> true;
-        exchange.runFor(90 * SECOND);
+        exchange.runFor(45 * SECOND);
+        exchange.runFor(45 * SECOND);
         assertThat(replicas())
                 .allSatisfy(replica -> assertThat(replica.gauges().heightBacked(PARTITION))
                         .isPositive()

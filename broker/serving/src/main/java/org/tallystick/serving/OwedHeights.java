@@ -112,9 +112,7 @@ final class OwedHeights {
     }
 
     private void onHeights(
-            Map<Integer, List<LongConsumer>> asked,
-            List<Consumer<Heights>> askedForMany,
-            Heights heights) {
+            Map<Integer, List<LongConsumer>> asked, List<Consumer<Heights>> askedForMany, Heights heights) {
         isAsking = false;
         asked.forEach((partition, callers) ->
                 callers.forEach(caller -> awaitCertificate(partition, heights.owed.applyAsLong(partition), caller)));

@@ -471,7 +471,9 @@ final class FakeNode implements ServingHost, ShardThread {
 
     @Override
     public void withHeightsOwed(BiConsumer<IntToLongFunction, IntToLongFunction> task) {
-        task.accept(partition -> heightsOwed.getOrDefault(partition, 0L), partition -> heightsBacked.getOrDefault(partition, 0L));
+        task.accept(
+                partition -> heightsOwed.getOrDefault(partition, 0L),
+                partition -> heightsBacked.getOrDefault(partition, 0L));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package org.tallystick.client.audit;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
@@ -19,9 +18,7 @@ import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
-import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;

@@ -28,7 +28,8 @@ public final class RecoveryCut {
                 .anyMatch(recovery -> mayHaveCut(recovery, bounds, untilMillis));
     }
 
-    private static boolean mayHaveCut(RecoveryBases recovery, Map<Integer, PeriodProof.Bounds> bounds, long untilMillis) {
+    private static boolean mayHaveCut(
+            RecoveryBases recovery, Map<Integer, PeriodProof.Bounds> bounds, long untilMillis) {
         boolean hasSparedAll = true;
         for (Map.Entry<Integer, PeriodProof.Bounds> of : bounds.entrySet()) {
             long keptHeight = recovery.of(of.getKey()).height();
@@ -37,7 +38,9 @@ public final class RecoveryCut {
             if (start != null && start.height() > keptHeight) {
                 return false;
             }
-            hasSparedAll &= end != null && end.header().timeMillis() >= untilMillis && end.header().height() <= keptHeight;
+            hasSparedAll &= end != null
+                    && end.header().timeMillis() >= untilMillis
+                    && end.header().height() <= keptHeight;
         }
         return !hasSparedAll;
     }

@@ -1,9 +1,9 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.log.Retention;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Retention;
 
 /** A topic as it stood at each height of the governance log. The catalog's thread adds to it, and any thread may read it. */
 public final class TopicHistory {

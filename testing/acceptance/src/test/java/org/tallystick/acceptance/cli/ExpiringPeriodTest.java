@@ -41,7 +41,8 @@ class ExpiringPeriodTest {
 
     @Test
     void aPartitionThatHasRunEmptyHidesNoMessageOfAnother() throws Exception {
-        rig.tally("topic create customs.payments --partitions 2 --retention 45s").succeeded();
+        rig.tally("topic create customs.payments --partitions 2 --retention 45s")
+                .succeeded();
         publish("customs.payments --partition 0", "only");
         Thread.sleep(30_000);
         publish("customs.payments --partition 1", "kept");
@@ -133,7 +134,8 @@ class ExpiringPeriodTest {
     private List<String> valuesIn(String handover) throws IOException {
         Path table = folder.resolve("table.jsonl");
         Files.deleteIfExists(table);
-        rig.tally("verify " + handover + " --roster roster.json --messages table.jsonl").succeeded();
+        rig.tally("verify " + handover + " --roster roster.json --messages table.jsonl")
+                .succeeded();
         var values = new ArrayList<String>();
         for (String line : Files.readAllLines(table)) {
             values.add(JSON.readTree(line).get("value").asText());
