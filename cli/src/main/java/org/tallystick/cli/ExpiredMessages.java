@@ -38,11 +38,13 @@ record ExpiredMessages(List<LogSpan> spans, List<Retention> retentions) {
             return List.of();
         }
         return TopicArguments.ifAnswered(client.governance()
-                .readConfirmed(catalog -> catalog.historyOf(topic.firstPartition())
-                        .filter(_ -> catalog.recoveries().all().stream()
-                                .noneMatch(recovery -> recovery.plan().group() == GroupTree.ROOT))
-                        .map(TopicHistory::retentions)
-                        .orElse(List.of()))).flatMap(confirmed -> confirmed).orElse(List.of());
+                        .readConfirmed(catalog -> catalog.historyOf(topic.firstPartition())
+                                .filter(_ -> catalog.recoveries().all().stream()
+                                        .noneMatch(recovery -> recovery.plan().group() == GroupTree.ROOT))
+                                .map(TopicHistory::retentions)
+                                .orElse(List.of())))
+                .flatMap(confirmed -> confirmed)
+                .orElse(List.of());
     }
 
     /** The earliest time from which that partition surely has all its messages. */
