@@ -131,10 +131,65 @@ class VeryLateRetryTest extends GatewayStory {
         assertThat(log()).containsExactly("first");
     }
 
+    /** KN-20. */
+    @Test
+    void retriesThatComeAfterTheProofOfTheirIdsExpiryWasTrimmedAreNotLoggedAgainAndTheirProducerGoesOn() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofSeconds(10));
+        producer = newProducer(gateway);
+        long thenMillis = simulation.world.trueDateMillis();
+        assertThat(produce(gateway, stamped(0, thenMillis, "first"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, stamped(1, thenMillis, "second"))).isEqualTo(Errors.NONE);
+
+        gateway = restUntilTheProofIsTrimmed(gateway);
+
+        assertThat(produce(gateway, stamped(0, thenMillis, "first"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(produce(gateway, stamped(1, thenMillis, "second"))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(produce(gateway, stamped(1, 0, thenMillis, "second"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(produce(gateway, stamped(2, 0, simulation.world.trueDateMillis(), "third")))
+                .isEqualTo(Errors.NONE);
+        assertThat(log()).containsExactly("first", "second", "another's", "third");
+    }
+
+    @Test
+    void aProducerThatHasSleptUntilThatProofWasTrimmedNoticesNothing() {
+        SimulatedGateway gateway = restUntilTheProofIsTrimmed(logFirst(Duration.ofSeconds(10)));
+
+        assertThat(produce(gateway, stamped(1, simulation.world.trueDateMillis(), "second")))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void oneWithOldTimestampsLosesNoMoreBatchesThereThanCanBeInFlight() {
+        SimulatedGateway gateway = restUntilTheProofIsTrimmed(logFirst(Duration.ofSeconds(10)));
+
+        assertThat(produce(gateway, batch(producer, 0, 1, "old 0"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        for (int epoch = 1; epoch < 5; epoch++) {
+            assertThat(produce(gateway, batch(producer, epoch, 0, "old " + epoch)))
+                    .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        }
+
+        assertThat(produce(gateway, batch(producer, 5, 0, "old 5"))).isEqualTo(Errors.NONE);
+    }
+
+    private SimulatedGateway restUntilTheProofIsTrimmed(SimulatedGateway gateway) {
+        SimulatedGateway next = rest(gateway, Duration.ofHours(1));
+        assertThat(produce(next, plainBatch("another's"))).isEqualTo(Errors.NONE);
+        exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+        pass(Duration.ofMinutes(1));
+        return next;
+    }
+
     private ProduceRequestData stamped(int sequence, long stampMillis, String value) {
+        return stamped(0, sequence, stampMillis, value);
+    }
+
+    private ProduceRequestData stamped(int epoch, int sequence, long stampMillis, String value) {
         var record = new SimpleRecord(stampMillis, Utils.utf8(value));
         return SimulatedProducer.requestFor(
-                TOPIC, 0, MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, record));
+                TOPIC,
+                0,
+                MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) epoch, sequence, record));
     }
 
     private SimulatedGateway logFirstAndTrimIt() {
@@ -149,11 +204,15 @@ class VeryLateRetryTest extends GatewayStory {
     }
 
     private SimulatedGateway logFirstAndRest(Duration retention, Duration rest) {
+        return rest(logFirst(retention), rest);
+    }
+
+    private SimulatedGateway logFirst(Duration retention) {
         SimulatedGateway gateway = startGateway(0);
         createTopic(gateway, 1, retention);
         producer = newProducer(gateway);
         assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.NONE);
-        return rest(gateway, rest);
+        return gateway;
     }
 
     private SimulatedGateway rest(SimulatedGateway gateway, Duration rest) {

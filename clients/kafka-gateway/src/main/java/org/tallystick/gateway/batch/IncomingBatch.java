@@ -101,6 +101,10 @@ public record IncomingBatch(
                 : this;
     }
 
+    public boolean fitsOneSlice() {
+        return contents().size() <= Limits.MAX_SLICE_RECORDS && bytes() <= Limits.MIB;
+    }
+
     public boolean isIdempotent() {
         return producerId != RecordBatch.NO_PRODUCER_ID;
     }

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.produce;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,12 +32,15 @@ import org.tallystick.ledger.proof.SliceProof;
  * batch is most likely a renumbered one, but it could be new. Logging it could double it and acknowledging it could lose it, so it
  * fails, with an error that says where the log holds it. The producer then raises its epoch again, and the next is compared.
  *
+ * <p>That would also fail the new records that librdkafka joins to renumbered ones. But a logged record that no gateway has acknowledged
+ * can be acknowledged for an equal one, once, and nothing is lost. So such a batch takes the old numbers, under which its beginning is a retry.
+ *
  * <p>It asks the log, so it knows what earlier gateways have sent too. What the log has trimmed is compared with this process's {@link
  * RecentBatches}. If neither has it, any batch could be a renumbered one, so batches fail until as many have as could be. The
  * producer's thread does all.
  */
 final class EarlierEpoch {
-    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+    private static final CompletableFuture<Optional<Match>> DONE = CompletableFuture.completedFuture(Optional.empty());
 
     /** Its header is one that no producer's record keeps, so it is always in conflict. */
     private static final List<Content> PROBE =
@@ -50,6 +55,9 @@ final class EarlierEpoch {
      */
     private record Reach(long next, boolean isFinal) {}
 
+    /** The logged record with which a batch begins. */
+    private record Match(long sequence, long offset) {}
+
     private final TopicPartition partition;
     private final List<SequenceRun> runs;
     private final int largestBatchBytes;
@@ -59,6 +67,12 @@ final class EarlierEpoch {
 
     /** The batches that have failed because nothing was left to compare them with. Each counts once, however often it comes. */
     private final RecentBatches doubted = new RecentBatches();
+
+    /** The number of the last run from which no record has been acknowledged, by any gateway. */
+    private long unacknowledgedFrom = Long.MAX_VALUE;
+
+    /** Whether its producer may be one that retries without end. */
+    private boolean mayRetryLate;
 
     /**
      * @param runs the producer's last ones, oldest first
@@ -79,16 +93,31 @@ final class EarlierEpoch {
         this.thread = thread;
     }
 
+    void onUnacknowledgedFrom(long sequence) {
+        unacknowledgedFrom = sequence;
+    }
+
+    /** The producer sends the batches that were in flight behind that one under its next epoch. */
+    void onRefusedAsLate(int[] checksums) {
+        mayRetryLate = true;
+        doubted.add(0, checksums);
+    }
+
+    private boolean mayBeOf(SequenceRun run, IncomingBatch batch, long arrivedAtMillis) {
+        return ids.mayComeAgain(run, arrivedAtMillis) || (mayRetryLate && run.isOldEnoughFor(batch, arrivedAtMillis));
+    }
+
     /**
      * Fails if the log holds the batch or its beginning, or may have held it.
      *
      * @param arrivedAtMillis when the producer sent it, which in an outage is long ago
-     * @return if the last run may have slices that are yet to be logged, a run for the new epoch that begins at their place
+     * @return if the last run may have slices that are yet to be logged, a run for the new epoch that begins at their place, or at
+     *     the unacknowledged records with which the batch begins
      */
     CompletableFuture<Optional<SequenceRun>> requireNotLogged(
             IncomingBatch batch, long position, long arrivedAtMillis) {
         SequenceRun last = runs.getLast();
-        if (!ids.mayComeAgain(last, arrivedAtMillis)) {
+        if (!mayBeOf(last, batch, arrivedAtMillis)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         var sought = new Sought(
@@ -96,16 +125,22 @@ final class EarlierEpoch {
                 arrivedAtMillis,
                 batch.contents().stream()
                         .map(content -> content.encode(PublisherOptions.DEFAULT.compression()))
-                        .toList());
+                        .toList(),
+                new ArrayList<>());
         // Any two slices of one batch that follow each other count for more than 1 MiB.
         int slices = RecentBatches.IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
-        // If a recovery has lost the numbers before the run, only a later session can fill them, which bars its slices.
         return searchRun(sought, runs.size() - 1, slices)
-                .thenApply(reach -> last.isOpen() && !reach.isFinal && reach.next >= last.firstSequence
+                .thenApply(reach -> isContested(last, reach)
                         ? Optional.of(SequenceRun.contesting(last.id, position, reach.next))
                         : Optional.empty());
     }
 
+    /** If a recovery has lost the numbers before the run, only a later session can fill them, which bars its slices. */
+    private static boolean isContested(SequenceRun run, Reach reach) {
+        return run.isOpen() && !reach.isFinal && reach.next >= run.firstSequence;
+    }
+
+    /** Returns where the new epoch is to go on under the run's ID, if it does. */
     private CompletableFuture<Reach> searchRun(Sought sought, int index, int slicesLeft) {
         SequenceRun run = runs.get(index);
         return ids.isTrimmedPastExpiry(run.id, partition).thenCompose(isGone -> {
@@ -115,9 +150,24 @@ final class EarlierEpoch {
             }
             return reachOf(run.id).thenCompose(reach -> {
                 long end = run.isOpen() ? reach.next : Math.min(reach.next, run.sequenceAt(run.endPosition()));
-                return searchBelow(sought, index, end, slicesLeft).thenApply(_ -> reach);
+                return searchBelow(sought, index, end, slicesLeft)
+                        .thenApply(found -> found.map(match ->
+                                        takeUp(sought, match, index == runs.size() - 1 && isContested(run, reach)))
+                                .orElse(reach));
             });
         });
+    }
+
+    /** It is tried once. Should the log take other records under the following numbers, the batch is compared again, and fails. */
+    private Reach takeUp(Sought sought, Match match, boolean mayTakeItsNumbers) {
+        if (!mayTakeItsNumbers || match.sequence < unacknowledgedFrom || !sought.goesOnFromTheLog(match.sequence)) {
+            throw new UnknownServerException(
+                    "The log holds the first records of this batch, or all of them, from offset " + match.offset
+                            + " on, so the batch was not logged again. A producer sends logged batches anew when it gives up on an"
+                            + " earlier one. Raise delivery.timeout.ms to make that rarer.");
+        }
+        unacknowledgedFrom = Long.MAX_VALUE;
+        return new Reach(match.sequence, false);
     }
 
     /** Members forget an expired ID's latest slice, and would say 0. They prove how far it came to whoever sends under it. */
@@ -140,14 +190,14 @@ final class EarlierEpoch {
         });
     }
 
-    private CompletableFuture<Void> searchBelow(Sought sought, int index, long sequence, int slicesLeft) {
+    private CompletableFuture<Optional<Match>> searchBelow(Sought sought, int index, long sequence, int slicesLeft) {
         SequenceRun run = runs.get(index);
         if (slicesLeft == 0) {
             return DONE;
         }
         if (sequence <= run.firstSequence) {
-            return index > 0 && ids.mayComeAgain(runs.get(index - 1), sought.arrivedAtMillis)
-                    ? searchRun(sought, index - 1, slicesLeft).thenAccept(_ -> {})
+            return index > 0 && mayBeOf(runs.get(index - 1), sought.batch, sought.arrivedAtMillis)
+                    ? searchRun(sought, index - 1, slicesLeft).thenCompose(_ -> DONE)
                     : DONE;
         }
         // The log is proven to hold this number, so the probe is never logged, and fetches the proof of what is.
@@ -165,12 +215,10 @@ final class EarlierEpoch {
                     }
                     SliceProof slice = conflict.evidence().orElseThrow();
                     int found = sought.indexIn(conflict);
+                    sought.slices.add(conflict);
                     if (found >= 0) {
-                        throw new UnknownServerException(
-                                "The log holds the first records of this batch, or all of them, from offset "
-                                        + (slice.firstOffset() + found)
-                                        + " on, so the batch was not logged again. A producer sends logged batches anew when it gives up on an"
-                                        + " earlier one. Raise delivery.timeout.ms to make that rarer.");
+                        return CompletableFuture.completedFuture(Optional.of(
+                                new Match(slice.header().firstSequence() + found, slice.firstOffset() + found)));
                     }
                     return searchBelow(sought, index, slice.header().firstSequence(), slicesLeft - 1);
                 });
@@ -186,7 +234,7 @@ final class EarlierEpoch {
         int[] checksums = sought.batch.checksums();
         if (!recent.holdsBeginningOf(checksums, endPosition) && !doubted.holdsBeginningOf(checksums, doubted.end())) {
             long fromPosition = runs.stream()
-                    .filter(run -> ids.mayComeAgain(run, sought.arrivedAtMillis))
+                    .filter(run -> mayBeOf(run, sought.batch, sought.arrivedAtMillis))
                     .mapToLong(run -> run.firstPosition)
                     .min()
                     .orElseThrow();
@@ -201,8 +249,33 @@ final class EarlierEpoch {
                         + " make that rarer.");
     }
 
-    /** @param records the batch's, encoded */
-    private record Sought(IncomingBatch batch, long arrivedAtMillis, List<byte[]> records) {
+    /**
+     * @param records the batch's, encoded
+     * @param slices the proofs of those that it has been compared with, the latest first
+     */
+    private record Sought(
+            IncomingBatch batch, long arrivedAtMillis, List<byte[]> records, List<ClientException> slices) {
+        /**
+         * Whether the batch is all that the log holds from that number on, and then further records. Those must fit one slice, which the log
+         * takes or refuses whole. If its first record recurs in it, it could begin earlier as well.
+         */
+        boolean goesOnFromTheLog(long sequence) {
+            int next = 0;
+            for (ClientException slice : slices.reversed()) {
+                long first = slice.evidence().orElseThrow().header().firstSequence();
+                for (int index = (int) Math.max(0, sequence - first);
+                        index < slice.recordHashes().size();
+                        index++) {
+                    if (next == records.size() || !slice.evidenceHolds(index, records.get(next++))) {
+                        return false;
+                    }
+                }
+            }
+            return next < records.size()
+                    && batch.fitsOneSlice()
+                    && records.stream().skip(1).noneMatch(record -> Arrays.equals(record, records.getFirst()));
+        }
+
         /**
          * Where in a logged slice the batch begins, or -1. The Java client renumbers whole batches. librdkafka gives up record by
          * record, and cuts what is left into new batches, and so may a client that gives no name.

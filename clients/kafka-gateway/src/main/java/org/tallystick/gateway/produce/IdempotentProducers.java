@@ -111,7 +111,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                     ? allowed.thenCompose(
                             topic -> loaded.thenApplyAsync(_ -> unlessOverfull(unlessInDoubt(batch, topic)), thread))
                     : CompletableFuture.failedFuture(noRoom());
-            CompletableFuture<List<Receipt>> outcome = part.conclude(state.publish(batch, ready, part, ids.nowMillis()))
+            CompletableFuture<List<Receipt>> outcome = part.conclude(
+                            state.publish(batch, ready, part, answered, ids.nowMillis()))
                     .exceptionallyCompose(this::failAsTheHolder);
             if (!batch.sender().renumbersOnePartitionUnasked()) {
                 outcome = doubts.putOffIfEarly(partition, batch, outcome, answered)

@@ -13,6 +13,7 @@ import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
@@ -113,9 +114,13 @@ final class ProducerState {
     private RecentBatches recent = new RecentBatches();
 
     private SoleBatches sole = new SoleBatches();
+    private EpochAnswers answers = new EpochAnswers();
     private boolean mayTrimSoon;
 
     private @Nullable DoubtedBatches doubted;
+
+    /** The checksums of the present epoch's next batch, if that was refused because it may be a retry whose proof is trimmed. */
+    private int @Nullable [] refusedAsLate;
 
     /** Once a search has spared a batch in doubt, each must agree with one until the doubt is over, across further recoveries too. */
     private boolean reliesOnSearch;
@@ -134,6 +139,9 @@ final class ProducerState {
 
     /** Of the batch whose turn it is. */
     private long arrivedAtMillis;
+
+    /** Of that batch too. */
+    private CompletableFuture<Errors> answer = new CompletableFuture<>();
 
     private short epoch = -1;
 
@@ -237,7 +245,11 @@ final class ProducerState {
      * @param ready fails if the batch must not be sent
      */
     CompletableFuture<List<Receipt>> publish(
-            IncomingBatch batch, CompletableFuture<Topic> ready, WholeRequest.Part part, long nowMillis) {
+            IncomingBatch batch,
+            CompletableFuture<Topic> ready,
+            WholeRequest.Part part,
+            CompletableFuture<Errors> answered,
+            long nowMillis) {
         if (isOfAnEarlierEpoch(batch)) {
             return CompletableFuture.failedFuture(
                     new InvalidProducerEpochException("The producer has gone on to a later epoch."));
@@ -262,6 +274,7 @@ final class ProducerState {
                                 .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
                                 .thenCompose(_ -> {
                                     arrivedAtMillis = nowMillis;
+                                    answer = answered;
                                     return sendAfterAnySearch(topic, batch);
                                 })))
                 .thenCompose(receipts -> receipts)
@@ -344,13 +357,20 @@ final class ProducerState {
                 // A known producer begins each epoch at 0, as with Kafka. The Java client can send a new batch
                 // under the new epoch before those that it has renumbered.
                 boolean isKnown = isKnown();
+                long unacknowledgedFrom = keepUnacknowledgedNumbers(batch);
                 runs.forEach(SequenceRun::end);
                 if (!runs.isEmpty()) {
                     earlierEpoch = earlierEpochOf(List.copyOf(runs));
+                    earlierEpoch.onUnacknowledgedFrom(unacknowledgedFrom);
+                    if (refusedAsLate != null) {
+                        earlierEpoch.onRefusedAsLate(refusedAsLate);
+                    }
                     largestBatchBytes = 0;
                 }
+                refusedAsLate = null;
                 recent = new RecentBatches();
                 sole = new SoleBatches();
+                answers = new EpochAnswers();
                 loggedAsNewAtMillis = 0;
                 acknowledgedUpTo = -1;
                 hasLostRecords = false;
@@ -371,6 +391,7 @@ final class ProducerState {
             // P8: a recovery may have lost the runs in between.
             runs.clear();
         }
+        answers.onSending(position + batch.contents().size(), answer);
         mayTrimSoon = ids.mayTrimSoon(topic.retention());
         if (mayTrimSoon) {
             stored.room().note(recent, position, batch.checksums());
@@ -379,7 +400,27 @@ final class ProducerState {
         CompletableFuture<Void> stamped = position + batch.contents().size() <= nextPosition
                 ? CompletableFuture.completedFuture(null)
                 : stored.storeStamp(partition, topic, batch);
-        return stamped.thenCompose(_ -> endRunIfBeyondProof(position)).thenCompose(_ -> sendFrom(position, batch, 0));
+        return stamped.thenCompose(_ -> endRunIfBeyondProof(position, batch))
+                .thenCompose(_ -> sendFrom(position, batch, 0));
+    }
+
+    /**
+     * The next epoch may go on from records that are logged and were never acknowledged, so their ID must not be passed on. Returns the
+     * number of the first. See {@link EarlierEpoch}.
+     */
+    private long keepUnacknowledgedNumbers(IncomingBatch next) {
+        SequenceRun last = runs.isEmpty() ? null : runs.getLast();
+        long position = answers.firstUnacknowledged();
+        if (last == null
+                || !last.isBegunHere
+                || !last.isOpen()
+                || position >= last.sentUpTo()
+                || next.sender().renumbersWholeBatches()
+                || inDoubt() != null) {
+            return Long.MAX_VALUE;
+        }
+        last.keepOpen();
+        return last.sequenceAt(Math.max(last.firstPosition, position));
     }
 
     private FirstSequence firstSeen() {
@@ -508,10 +549,12 @@ final class ProducerState {
 
     /**
      * P8: once the log has trimmed the proof of how far an expired ID came, a run that is still open would hold its producer up. It
-     * ends before the producer's next batch. P4: that batch is new, unless it was sent in the second half of the ID's life. What was
-     * sent earlier is past the longest delivery timeout, and does not come again.
+     * ends before the producer's next batch. P4: that batch is new only if its timestamps show so. Connect and MirrorMaker retry without end.
      */
-    private CompletableFuture<Void> endRunIfBeyondProof(long position) {
+    private CompletableFuture<Void> endRunIfBeyondProof(long position, IncomingBatch batch) {
+        if (refusedAsLate != null && position > nextPosition) {
+            throw outOfOrder();
+        }
         SequenceRun run = runAt(position);
         if (run == null
                 || !run.isOpen()
@@ -522,9 +565,17 @@ final class ProducerState {
             return CompletableFuture.completedFuture(null);
         }
         return ids.isTrimmedPastExpiry(run.id, partition).thenAccept(isTrimmed -> {
-            if (isTrimmed) {
-                run.endAt(position);
+            if (!isTrimmed) {
+                return;
             }
+            if (run.isOldEnoughFor(batch, ids.nowMillis())) {
+                refusedAsLate = batch.checksums();
+                throw new UnknownServerException(
+                        "An earlier gateway may have logged this batch, and the partition has trimmed what it logged at that time."
+                                + " So the batch was not logged again. If this error persists, restart the producer.");
+            }
+            refusedAsLate = null;
+            run.endAt(position);
         });
     }
 
@@ -702,7 +753,7 @@ final class ProducerState {
             throw outOfOrder();
         }
         int count = batch.contents().size();
-        int head = count <= Limits.MAX_SLICE_RECORDS && batch.bytes() <= Limits.MIB ? count : 1;
+        int head = batch.fitsOneSlice() ? count : 1;
         CompletableFuture<List<Receipt>> first =
                 sendUnder(run, position, batch, 0, head, hashOf(run, position, batch, 0, head));
         return first.handle((_, error) -> error).thenCompose(error -> {

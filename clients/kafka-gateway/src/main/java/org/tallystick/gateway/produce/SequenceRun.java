@@ -2,6 +2,8 @@ package org.tallystick.gateway.produce;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.app.GatewayApp;
+import org.tallystick.gateway.batch.IncomingBatch;
 import org.tallystick.gateway.kafkajs.Tries;
 
 /**
@@ -30,7 +32,7 @@ final class SequenceRun {
     /** How many batches this process has logged under it. */
     int ownBatches;
 
-    private final boolean isBegunHere;
+    final boolean isBegunHere;
 
     /** If so, any end that it has was set by this process, and says nothing of the numbers that were used before. */
     private boolean wasOpenHere;
@@ -151,6 +153,17 @@ final class SequenceRun {
         return position < lateUpTo;
     }
 
+    /**
+     * Whether the batch's timestamps allow that it was logged under this run. A retry keeps them, however late it comes. One that lies ahead
+     * shows nothing of its age.
+     */
+    boolean isOldEnoughFor(IncomingBatch batch, long nowMillis) {
+        Long stampMillis = batch.contents().getFirst().timestampMillis();
+        return stampMillis == null
+                || stampMillis <= id.expiresAtMillis()
+                || stampMillis > nowMillis + GatewayApp.CLOCKS_APART_MILLIS;
+    }
+
     boolean isSettled() {
         return settled.isDone();
     }
@@ -166,6 +179,11 @@ final class SequenceRun {
         boolean isNew = upToPosition > sentUpTo;
         sentUpTo = Math.max(sentUpTo, upToPosition);
         settled = CompletableFuture.allOf(settled, outcome.handle((_, error) -> hasFailed |= error != null && isNew));
+    }
+
+    /** It is then treated like one under which a batch has failed. */
+    void keepOpen() {
+        hasFailed = true;
     }
 
     /** Ends it after what has been sent, if all of that is acknowledged. Otherwise it stays open, and is no longer certain. */

@@ -38,8 +38,8 @@ class ProducerStateTest {
         var record = new Content(null, new byte[1], List.of(), null);
         var batch = new IncomingBatch(7, (short) epoch, 0, List.of(record), 1);
         var alone = new WholeRequest();
-        CompletableFuture<List<Receipt>> receipts =
-                alone.add(producer.partition, batch, part -> producer.publish(batch, ready, part, 1));
+        CompletableFuture<List<Receipt>> receipts = alone.add(
+                producer.partition, batch, part -> producer.publish(batch, ready, part, new CompletableFuture<>(), 1));
         alone.end(Runnable::run, () -> false);
         return receipts;
     }

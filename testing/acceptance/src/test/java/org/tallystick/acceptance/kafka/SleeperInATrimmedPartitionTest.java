@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -97,7 +99,7 @@ class SleeperInATrimmedPartitionTest {
     void aProducerThatHasSleptCarriesOn() throws IOException {
         long end = endOf(smallTopic);
 
-        assertThat(produce(smallTopic, 1, WAIT_MILLIS)).isEqualTo(Long.toString(end));
+        assertThat(produceFresh(smallTopic, 1)).isEqualTo(Long.toString(end));
     }
 
     @Test
@@ -125,7 +127,7 @@ class SleeperInATrimmedPartitionTest {
     /** The members do not tell it how far the partition is trimmed. */
     @Test
     void aProducerCarriesOnThoughItsAppMayNotReadTheTopic() throws IOException {
-        assertThat(produce(briefWriteOnlyTopic, 1, WAIT_MILLIS)).containsOnlyDigits();
+        assertThat(produceFresh(briefWriteOnlyTopic, 1)).containsOnlyDigits();
 
         assertThat(produce(writeOnlyTopic, 1, (int) GatewayRig.PATIENCE.toMillis()))
                 .as("the first try proves that the ID has expired")
@@ -167,8 +169,23 @@ class SleeperInATrimmedPartitionTest {
         return topic;
     }
 
+    /** A record with a timestamp from before the sleep has the same bytes as a retry. */
+    private String produceFresh(String topic, int sequence) throws IOException {
+        var record = new SimpleRecord(System.currentTimeMillis(), new byte[1]);
+        return produce(
+                topic,
+                MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, record),
+                WAIT_MILLIS);
+    }
+
     private String produce(String topic, int sequence, int timeoutMillis) throws IOException {
-        var records = RawKafkaClient.records(Compression.NONE, producer, 0, sequence, "message " + sequence);
+        return produce(
+                topic,
+                RawKafkaClient.records(Compression.NONE, producer, 0, sequence, "message " + sequence),
+                timeoutMillis);
+    }
+
+    private String produce(String topic, MemoryRecords records, int timeoutMillis) throws IOException {
         try (var rawKafkaClient = new RawKafkaClient(port)) {
             rawKafkaClient.send(RawKafkaClient.encode(
                     RawKafkaClient.batchOf(topic, records).setTimeoutMs(timeoutMillis), (short) 9));
