@@ -24,16 +24,25 @@ Only clients that are known to bear it are told that this is not their coordinat
 | Let kafkajs's look-up count as its beginning, as before | sarama shares its connection too, and looks up the end first whatever its setting. A gateway that died between its two look-ups would have made it skip. kafkajs now begins when its client ID fetches from that offset. |
 | Store the end at every stranger's look-up | sarama looks up one partition after another, and each would wait for a write. Only a look-up that was held for a member is stored so. |
 | Refuse nobody who gives no name | kafka-python and aiokafka would lose their place behind a standby, which they ask about half of the time. |
-| Know Python's clients by their client ID, or by the version of their join | Apps set the ID, and kafka-python 2.0 joins in the same version as kafka-go. Their subscription differs, and is what the gateway goes by. That is still a habit of a library, and no fact of the protocol. So a group whose members have left at three refusals in a row is spared too. |
+| Know Python's clients by their client ID, or by the version of their join | Apps set the ID, and kafka-python 2.0 joins in the same version as kafka-go. Their subscription differs, and is what the gateway goes by. That is still a habit of a library, and no fact of the protocol. So a group whose members have left at three refusals in a row is spared too, for a minute. |
 
 ## Costs and limits
 
 - A partition takes two notes, so a table holds the beginnings of 4,096 partitions without a commit, where it held 8,192.
 - A member that had only looked an end up costs its group one more rebalance, if records have come since. So does a gateway's restart once the member that began there has gone, and the upgrade, since earlier gateways stored no fetcher.
 - An app with `earliest` that seeks to a partition's end once is given that end there at a rebalance, where Kafka would send it to the start.
-- A consumer that is no member, has the group's ID and the member's client ID, and fetches from the end before the member has looked anything up, is taken for it.
+- A consumer that is no member, has the group's ID and the member's client ID, and fetches from the end is taken for it, unless the member has looked up the start alone.
 - **KN-21 stays.** By reading, franz-go fetches on a connection that says nothing of its group, and looks up on one that its admin calls share. Its default client ID is the same in every app, so another group's fetch could pass for its own. It is treated as Kafka treats it.
 - The package is about as large as before. The inference is gone, but each partition now has its own proof.
+
+## What a second reading found
+
+A model that had not written the change read it, and found four faults, which are mended.
+
+- A monitor with the member's client ID that looked up the start kept the member's beginning from counting. Only a look-up of the start alone does that now.
+- Such a monitor still hid the lag of a group that had paused in every partition. A look-up of the start now makes the lag count from there.
+- kafkajs writes its assigner's version into its subscription, so not only version 0 is known now. With user data as well it still looks like kafka-go.
+- Three consumers that were stopped at their start ended the refusals for their group until the gateway was restarted.
 
 ## Tests
 

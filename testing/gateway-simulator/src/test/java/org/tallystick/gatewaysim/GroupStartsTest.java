@@ -411,6 +411,38 @@ class GroupStartsTest extends GatewayStory {
                 .thenCompose(table -> meter.ofCommits("desk", group, table));
     }
 
+    @Test
+    void aMonitorsLookUpDoesNotHideTheBacklogOfAGroupThatHasPausedEverywhere() {
+        start();
+        grow(gateway, 2);
+        var audit = new ScriptedMember(this, "audit", gateway);
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        audit.lookUp(START);
+        assertThat(audit.in(1).commit(0)).isEqualTo(Errors.NONE);
+
+        monitorLooksUpBothEnds("audit");
+
+        assertThat(GroupLag.total(in(gateway, () -> lagsOf("audit")))).hasValue(2);
+    }
+
+    @Test
+    void aMonitorThatLooksUpBothEndsDoesNotCostAGroupItsPlace() {
+        start();
+        ScriptedMember billing = toldOfNone("billing");
+        monitorLooksUpBothEnds("billing");
+        billing.beginAt(END);
+        publish();
+
+        assertThat(billing.resume()).isEqualTo(2);
+    }
+
+    private void monitorLooksUpBothEnds(String group) {
+        var monitor = new ScriptedMember(this, group, gateway);
+        monitor.findTheCoordinator();
+        monitor.lookUp(START);
+        monitor.lookUp(END);
+    }
+
     /** GW-302. */
     @Test
     void aTrialRunBeforeAGrowthDoesNotSendALaterRunThroughTheHistory() {
@@ -495,6 +527,10 @@ class GroupStartsTest extends GatewayStory {
         }
 
         assertThat(outcomes).endsWith(Errors.NONE, Errors.NONE);
+        pass(Duration.ofMinutes(2));
+        ScriptedMember later = new ScriptedMember(this, "billing", gateway).unnamed(1, ByteBuffer.allocate(0));
+        later.resume();
+        assertThat(later.refusals).as("once that has passed").isOne();
     }
 
     @Test

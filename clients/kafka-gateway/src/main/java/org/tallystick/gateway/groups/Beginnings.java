@@ -39,10 +39,9 @@ final class Beginnings {
 
     /**
      * @param offset the lowest from which it has read
-     * @param isAtARecord whether it has looked that offset up as the start, or by a time. In an empty partition it may be at the end as well
      * @param skips whether it has begun beyond the earlier end, so that it must go back there
      */
-    record Beginning(Owner owner, long offset, boolean isAtTheEnd, boolean isAtARecord, boolean skips) {}
+    record Beginning(Owner owner, long offset, boolean isAtTheEnd, boolean skips) {}
 
     /** What one connection has done in a partition. */
     private static final class Visit {
@@ -177,7 +176,7 @@ final class Beginnings {
         }
         // Its app has gone back, and would miss the rest of what lies before the end.
         watch.readFrom = offset;
-        return Optional.of(new Beginning(watch.owner, offset, true, false, false));
+        return Optional.of(new Beginning(watch.owner, offset, true, false));
     }
 
     /** Java's client commits the end that it has looked up, also before it has fetched. That matters only if it skips. */
@@ -198,14 +197,14 @@ final class Beginnings {
             return Optional.empty();
         }
         boolean isAtARecord = its.other == offset;
-        // A member that has paused has only looked up the start. So it is not taken for a stranger that reads at the
-        // end.
+        // A member that has paused has looked up only the start, where a monitor looks up both ends.
+        // So a stranger that reads at the end is not taken for it.
         if (!isAtARecord
                 && watch.visits.values().stream()
                         .anyMatch(visit -> visit.other != NONE
                                 && visit.other < offset
                                 && visit.lowestFetch != offset
-                                && (!visit.equals(its) || visit.fetchesElsewhere))) {
+                                && (visit.firstEnd == NONE || visit.fetchesElsewhere))) {
             return Optional.empty();
         }
         long lowest = Math.min(offset, its.lowestFetch);
@@ -214,7 +213,7 @@ final class Beginnings {
         watch.withheldFrom = skips ? offset : NONE;
         watch.readFrom = its.isAnEnd(offset) ? lowest : NONE;
         watch.visits.clear();
-        return Optional.of(new Beginning(watch.owner, lowest, its.isAnEnd(offset), isAtARecord, skips));
+        return Optional.of(new Beginning(watch.owner, lowest, its.isAnEnd(offset), skips));
     }
 
     /** Whether that is a member which has begun too far on, and has yet to join again. */

@@ -196,7 +196,7 @@ final class DoubtedOffsets {
     private void giveTheStart(Cause cause, TopicPartition asked, long start) {
         if (cause == Cause.LONG_OUTDATED) {
             LOG.warn(
-                    "The group {} of {} has no exact offset in {}, as it began at a time or had several keys. The records from {} up to {} have"
+                    "The group {} of {} has no exact offset in {}, as it began at the beginning or at a time, or had several keys. The records from {} up to {} have"
                             + " expired, and it goes on there. Check that the app has processed them.",
                     group,
                     app.name(),
@@ -221,10 +221,12 @@ final class DoubtedOffsets {
         return positions.hasRecentLoss(reason, positions.readAtMillis());
     }
 
+    /** A native reader saves 0 for a start at the beginning or at a time. Only a commit of 0 has its recovery stored. */
     private boolean isALowerBound(TopicPartition asked) {
         return positions.isLowestOfSeveral(asked)
                 || (offsetIn(asked) == 0
-                        && Objects.requireNonNull(positions.in(asked)).fromTimeMillis() > 0);
+                        && (Objects.requireNonNull(positions.in(asked)).fromTimeMillis() > 0
+                                || positions.factsOf(asked).recovery() == CommitFacts.UNKNOWN_RECOVERY));
     }
 
     /** Only a group that has run through the recovery is known not to be new. */

@@ -171,7 +171,8 @@ public final class FirstReads {
         if (namingRounds.size() > GroupCoordinator.MAX_GROUPS) {
             namingRounds.pollFirstEntry();
         }
-        if (round.mustAskAgain(owner.id, group.generation(), group::has)) {
+        if (round.mustAskAgain(
+                owner.id, group.generation(), group::has, caller.software().alwaysGreets(), GroupCoordinator.now())) {
             if (app.isSeveralBrokersTo(caller.software())) {
                 // That makes it ask for the brokers too, and where it has named its group it is shown only one.
                 caller.connection().close().run();
@@ -226,6 +227,7 @@ public final class FirstReads {
             ListOffsetsResponseData answer) {
         Set<TopicPartition> askedForTheEnd = partitionsIn(request, time -> time == ListOffsetsRequest.LATEST_TIMESTAMP);
         var ends = new HashMap<Owner, Long>();
+        var atARecord = new ArrayList<Owner>();
         for (var topic : answer.topics()) {
             for (var found : topic.partitions()) {
                 var partition = new TopicPartition(topic.name(), found.partitionIndex());
@@ -233,6 +235,8 @@ public final class FirstReads {
                 Optional<Owner> seen = beginnings.onLookedUp(connection, partition, found.offset(), isTheEnd);
                 if (isTheEnd) {
                     seen.ifPresent(owner -> ends.put(owner, found.offset()));
+                } else {
+                    seen.ifPresent(atARecord::add);
                 }
                 if (isTheEnd && wasAsked) {
                     for (Owner unseen : beginnings.unseenOn(connection, List.of(partition))) {
@@ -244,7 +248,13 @@ public final class FirstReads {
                 }
             }
         }
-        return note(ends.isEmpty(), () -> ends.forEach(this::oweEnd)).thenApply(_ -> answer);
+        Runnable owe = () -> {
+            ends.forEach(this::oweEnd);
+            // So the lag of a paused partition counts from its start.
+            atARecord.forEach(its -> owed.put(
+                    TableNote.ofStartsAtARecord(its.group(), its.partition().topic()), 1L));
+        };
+        return note(ends.isEmpty() && atARecord.isEmpty(), owe).thenApply(_ -> answer);
     }
 
     /** Serves the fetch, unless it would skip records. The answer waits until what it shows is stored, or that has failed. */
@@ -313,9 +323,6 @@ public final class FirstReads {
             }
             TopicPartition stored = store.stored(owner.partition());
             TableNote.ofTopicRead(group, stored.topic()).ifPresent(note -> owed.put(note, 1L));
-            if (start.isAtARecord()) {
-                owed.put(TableNote.ofStartsAtARecord(group, stored.topic()), 1L);
-            }
             if (start.isAtTheEnd()) {
                 oweEnd(owner, start.offset());
                 owed.put(TableNote.ofFetcher(group, stored), numberOf(ConsumerTrace.hashOf(owner.member())));

@@ -21,6 +21,9 @@ final class NamingRound {
     /** A client that leaves its group at a refusal would never start. One that was killed just then looks the same. */
     private static final int MAX_LOSSES_IN_A_ROW = 3;
 
+    /** Such a client has started by then. */
+    private static final long SPARED_MILLIS = 60_000;
+
     /** Of the members that have yet to be answered. */
     private final Map<String, Integer> refusals = new HashMap<>();
 
@@ -30,6 +33,7 @@ final class NamingRound {
     private final Set<String> refused = new HashSet<>();
     private final Set<Long> connections = new HashSet<>();
     private int lossesInARow;
+    private long lostAtMillis;
 
     void onNamed(long connection) {
         if (connections.size() < refused.size()) {
@@ -37,15 +41,21 @@ final class NamingRound {
         }
     }
 
-    /** Call it before a member is told of no offset. */
-    boolean mustAskAgain(String member, int generation, Predicate<String> isPresent) {
+    /**
+     * Call it before a member is told of no offset.
+     *
+     * @param hasAName if not, it may only look like a client that bears this
+     */
+    boolean mustAskAgain(String member, int generation, Predicate<String> isPresent, boolean hasAName, long nowMillis) {
         answered.keySet().removeIf(isPresent.negate());
         if (refusals.keySet().removeIf(isPresent.negate())) {
             lossesInARow++;
+            lostAtMillis = nowMillis;
             refused.removeIf(isPresent.negate());
             forgetIfAllAreAnswered();
         }
-        if (lossesInARow >= MAX_LOSSES_IN_A_ROW || answered.getOrDefault(member, -1) == generation) {
+        boolean isSpared = !hasAName && lossesInARow >= MAX_LOSSES_IN_A_ROW && nowMillis - lostAtMillis < SPARED_MILLIS;
+        if (isSpared || answered.getOrDefault(member, -1) == generation) {
             return false;
         }
         int count = refusals.getOrDefault(member, 0);

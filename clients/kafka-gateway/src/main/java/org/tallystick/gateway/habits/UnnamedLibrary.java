@@ -30,15 +30,14 @@ public enum UnnamedLibrary {
         return request.version() == VERSION_OF_KAFKAJS && hasItsBatchHeaders(request) ? KAFKAJS : UNKNOWN;
     }
 
-    /** Those write a subscription in version 0, and never without user data. kafka-go writes version 1, and sarama leaves that data out. */
+    /** Those never leave a subscription's user data out, as kafka-go and sarama do. kafka-go may put its rack there, in version 1. */
     static boolean isOfPythonOrKafkajs(byte[] subscription) {
         try {
             var in = new ByteReader(subscription);
             boolean isFirstVersion = in.u16() == 0;
             in.list(in.remaining(), topic -> topic.string(Short.MAX_VALUE));
             // The length of data that is left out is -1, which this refuses.
-            in.skip(in.u32());
-            return isFirstVersion;
+            return in.u32() == 0 || isFirstVersion;
         } catch (MalformedException e) {
             return false;
         }

@@ -321,6 +321,16 @@ class ResumedOffsetsTest {
 
     @Test
     void aGroupThatBeganAtATimeWhichHasExpiredGetsAllThatIsKept() throws IOException {
+        assertThatAllThatIsKeptFollows(Start.time(1));
+    }
+
+    /** LIB-2401. */
+    @Test
+    void aGroupThatBeganAtTheBeginningOfATrimmedPartitionGetsAllThatIsKept() throws IOException {
+        assertThatAllThatIsKeptFollows(Start.beginning());
+    }
+
+    private void assertThatAllThatIsKeptFollows(Start nativeStart) throws IOException {
         Topic topic = client.createTopic(ORDERS.topic(), 1, new Retention(1000, Retention.UNLIMITED))
                 .join()
                 .topic();
@@ -328,7 +338,7 @@ class ResumedOffsetsTest {
         GatewayRig.until(
                 "all had expired", () -> client.span(ORDERS).join().start().nextOffset() == 3);
         client.savedPositions(GROUP)
-                .resume(client.newSubscriber(), topic, Start.time(1))
+                .resume(client.newSubscriber(), topic, nativeStart)
                 .join();
 
         try (var _ = gatewayOf(profile)) {
