@@ -542,6 +542,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-304](bug-gw-304.md) | GW-304: a librdkafka group with `latest` skipped records if its consumers started close together |
 | [bug-spec-301](bug-spec-301.md) | SPEC-301: a consumer group of kafka-go never started |
 | [bug-spec-303](bug-spec-303.md) | SPEC-303: sarama's groups failed at their start |
+| [bug-kn-20](bug-kn-20.md) | KN-20: an idempotent producer's late retry was logged twice |
+| [bug-kn-25](bug-kn-25.md) | KN-25: a removed user logged in by a users file that was mounted by itself |
+| [bug-out-308](bug-out-308.md) | OUT-308: a guest that was renewed in time was cut off at its gateway |
+| [bug-gw-2401](bug-gw-2401.md) | GW-2401 and GW-2403: a gateway never gave up an app that had no user left |
+| [bug-gw-2402](bug-gw-2402.md) | GW-2402: a gateway kept an app's first profile, and logged plain text under a secret name |
+| [bug-lib-2401](bug-lib-2401.md) | LIB-2401: a Kafka consumer skipped all that was kept after a native reader had started at the beginning |
 
 ## Commands, governance and recovery
 

@@ -50,6 +50,7 @@ import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.ProfileTerms;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 
@@ -61,6 +62,7 @@ final class RequestRouter implements RequestHandler {
      * @param misdirected null if the gateway has no logins
      */
     record Shared(
+            ProfileTerms terms,
             GatewayApp app,
             ServingClaim claim,
             ProduceHandler produce,

@@ -3,13 +3,15 @@ package org.tallystick.gateway;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.TallyClient;
@@ -28,6 +30,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.ProbeReport;
+import org.tallystick.gateway.wire.ProfileTerms;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.roster.Address;
@@ -79,7 +82,7 @@ public final class ServedApps implements RequestHandler.Source {
 
     /** The clients of a holder that is cut off stay with it, so no login brings their app here. */
     private void standByIfAPeerServes(ClientProfile profile) {
-        if (namesakesOf(profile).findAny().isEmpty()) {
+        if (namesakesOf(profile).isEmpty()) {
             TallyClient client = process.connect.apply(profile);
             var _ = ServingClaim.isHeldAmong(peers, client)
                     .whenCompleteAsync(
@@ -93,14 +96,31 @@ public final class ServedApps implements RequestHandler.Source {
         }
     }
 
-    /** The keys, other than revoked ones, under which it serves or stands by for an app of that name. */
-    private Stream<AppId> namesakesOf(ClientProfile profile) {
+    /** The apps of that name for which it serves or stands by, other than under revoked keys. */
+    private List<RequestRouter.Shared> namesakesOf(ClientProfile profile) {
         AppId id = profile.credential().app();
         return apps.values().stream()
-                .map(RequestRouter.Shared::app)
-                .filter(app -> !app.revoked().isDone())
-                .map(GatewayApp::id)
-                .filter(other -> other.member() == id.member() && other.name().equals(id.name()));
+                .filter(shared -> !shared.app().revoked().isDone())
+                .filter(shared -> shared.app().id().member() == id.member()
+                        && shared.app().id().name().equals(id.name()))
+                .toList();
+    }
+
+    @Override
+    public Consumer<Set<ProfileTerms>> listApps() {
+        List<RequestRouter.Shared> listed = List.copyOf(apps.values());
+        return inUse -> listed.stream()
+                .filter(shared -> !inUse.contains(shared.terms()))
+                .forEach(this::giveUp);
+    }
+
+    /** It would otherwise keep the claim from the app's next gateway, or take it over under keys that have been replaced. */
+    private void giveUp(RequestRouter.Shared shared) {
+        if (apps.remove(shared.app().id(), shared)) {
+            shared.claim()
+                    .giveUp(new ServedElsewhereException("This gateway has given up "
+                            + shared.app().name() + " under a profile that no user has any more."));
+        }
     }
 
     public PeerGateways peers() {
@@ -116,24 +136,29 @@ public final class ServedApps implements RequestHandler.Source {
         return apps.values();
     }
 
-    /** An app's name has one claim, which two keys would take from each other for ever. */
+    /** An app's name has one claim, which two keys would take from each other for ever, and one client, which keeps one profile's secrets. */
     @Override
     public synchronized CompletableFuture<Void> admit(ClientProfile profile) {
-        AppId id = profile.credential().app();
-        List<AppId> served = namesakesOf(profile).toList();
-        if (!served.isEmpty()
-                && !served.contains(id)
-                && options.loginPolicy() instanceof LoginPolicy.ByPassword locked
-                && locked.users().profiles().stream()
-                        .anyMatch(user -> served.contains(user.credential().app()))) {
-            return CompletableFuture.failedFuture(
-                    new ServedElsewhereException(
-                            "This gateway serves the app " + id.name()
-                                    + " under other keys. Give all of its users the same profile, or give this one an app of another name."));
+        ProfileTerms.Trust trust = ProfileTerms.of(profile).trust();
+        List<RequestRouter.Shared> others = namesakesOf(profile).stream()
+                .filter(shared -> !shared.terms().trust().equals(trust))
+                .toList();
+        if (!others.isEmpty() && options.loginPolicy() instanceof LoginPolicy.ByPassword locked) {
+            Set<ProfileTerms.Trust> inUse = locked.users().profiles().stream()
+                    .map(user -> ProfileTerms.of(user).trust())
+                    .collect(Collectors.toSet());
+            if (others.stream().anyMatch(shared -> inUse.contains(shared.terms().trust()))) {
+                return CompletableFuture.failedFuture(new ServedElsewhereException(
+                        "This gateway serves the app " + trust.app().name()
+                                + " under other keys, or other settings for encrypted topics. Give all of its users the same profile,"
+                                + " or give this one an app of another name."));
+            }
+            others.forEach(this::giveUp);
         }
         return claim(profile, LOGIN_WAIT_SECONDS).thenRun(() -> {
             if (isStranded(profile)) {
-                throw new ServedElsewhereException("This gateway has yet to reach a member for " + id.name() + ".");
+                throw new ServedElsewhereException("This gateway has yet to reach a member for "
+                        + trust.app().name() + ".");
             }
         });
     }
@@ -224,6 +249,7 @@ public final class ServedApps implements RequestHandler.Source {
         ScheduledExecutorService thread = process.threads.get();
         var claim = new ServingClaim(app, thread, process.socket, peers);
         var shared = new RequestRouter.Shared(
+                ProfileTerms.of(profile),
                 app,
                 claim,
                 new ProduceHandler(app, claim, thread, options.producerIdle()),

@@ -16,13 +16,13 @@ import java.util.Optional;
 public final class FollowedFile {
     private static final String DELETED = "//deleted";
 
-    /** What can be read here is no longer the file that its operator keeps. */
+    /** What can be read here may no longer be the file that its operator keeps. */
     public static final class ReplacedException extends IOException {
         private static final long serialVersionUID = 1;
 
-        private ReplacedException(Path file) {
-            super(file + " is mounted by itself, and the mount still shows the file that has been replaced outside."
-                    + " Mount its folder instead, and restart the container.");
+        private ReplacedException(Path file, String consequence) {
+            super(file + " is mounted by itself, " + consequence
+                    + ". Mount its folder instead, and restart the container.");
         }
     }
 
@@ -55,12 +55,19 @@ public final class FollowedFile {
                         + " Mount its folder instead.");
     }
 
+    /** For a file whose old contents would grant what has been withdrawn. Nothing would show a link that is turned outside. */
+    public void requireNotMountedByItself() throws IOException {
+        if (source().isPresent()) {
+            throw new ReplacedException(path, "so a file that takes its place outside would not be seen here");
+        }
+    }
+
     /** Call it after a read. */
     public void requireNotReplaced() throws IOException {
         if (firstSource.isPresent()
                 && source().filter(now -> now.endsWith(DELETED) || !now.equals(firstSource.get()))
                         .isPresent()) {
-            throw new ReplacedException(path);
+            throw new ReplacedException(path, "and the mount still shows the file that has been replaced outside");
         }
     }
 

@@ -194,6 +194,11 @@ public final class ServingClaim {
         lose(lostInARecovery());
     }
 
+    /** Stops for good, as if the gateway had been killed. Any thread may call it. */
+    public void giveUp(ServedElsewhereException reason) {
+        thread.execute(() -> lose(reason));
+    }
+
     private void lose(ServedElsewhereException end) {
         validUntilNanos = System.nanoTime();
         lost.complete(end);

@@ -87,6 +87,9 @@ public final class KafkaListener implements AutoCloseable {
 
     public void open(RequestHandler.Source source) {
         sessions = source;
+        if (loginFiles != null) {
+            loginFiles.tell(source);
+        }
         port.config().setAutoRead(true);
     }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.FollowedFile;
@@ -31,6 +33,7 @@ final class LoginFiles implements AutoCloseable {
     private final Map<Channel, Login> logins = new ConcurrentHashMap<>();
     private Set<Integer> wrongLines = Set.of();
     private volatile boolean wasUnreadable;
+    private volatile RequestHandler.@Nullable Source sessions;
 
     /** A slow disk must not hold up a thread that serves sockets. */
     private final ScheduledExecutorService thread =
@@ -41,9 +44,12 @@ final class LoginFiles implements AutoCloseable {
         this.certificate =
                 new ServerCertificate(new FollowedFile(files.certificateChain()), new FollowedFile(files.privateKey()));
         lastKnown = new LastKnownUsers(users);
-        users.warning().ifPresent(LOG::warn);
         repeat(certificate::reload, "The earlier certificate stays in use");
         repeat(this::disconnectRemovedUsers, nobodyLogsIn());
+    }
+
+    void tell(RequestHandler.Source source) {
+        sessions = source;
     }
 
     Optional<String> whyNobodyLogsIn() {
@@ -79,10 +85,12 @@ final class LoginFiles implements AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
-    /** The logins are looked at before the file, or one by a line that was added in between would pass for removed. */
+    /** The logins and the apps are looked at before the file, or one by a line that was added in between would pass for removed. */
     private void disconnectRemovedUsers() throws IOException {
         var admitted = new HashMap<Channel, Users.Account>();
         logins.forEach((channel, login) -> login.account().ifPresent(account -> admitted.put(channel, account)));
+        RequestHandler.Source source = sessions;
+        Consumer<Set<ProfileTerms>> keepOnly = source == null ? _ -> {} : source.listApps();
         Users.Contents contents;
         try {
             contents = lastKnown.read();
@@ -108,9 +116,16 @@ final class LoginFiles implements AutoCloseable {
             }
         }
         wrongLines = Set.copyOf(contents.wrongLines());
+        var terms = new HashMap<Users.Entry, ProfileTerms>();
+        contents.entries().values().forEach(user -> lastKnown.termsOf(user).ifPresent(its -> terms.put(user, its)));
+        keepOnly.accept(Set.copyOf(terms.values()));
         admitted.forEach((channel, account) -> {
+            ProfileTerms present = terms.get(account.entry());
             if (!account.entry().equals(contents.entries().get(account.name()))) {
                 LOG.warn("Closed a connection of {}, who has been removed or replaced.", account.name());
+                channel.close();
+            } else if (present != null && !present.equals(ProfileTerms.of(account.profile()))) {
+                LOG.warn("Closed a connection of {}, whose profile has changed.", account.name());
                 channel.close();
             }
         });

@@ -1,7 +1,9 @@
 package org.tallystick.gateway.wire;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -39,6 +41,11 @@ public interface RequestHandler {
         /** Whether that client has sent a batch here that wanted no answer, and has yet to notice that another gateway serves its app. */
         default boolean mustBeResetOnce(String clientHost, String clientId) {
             return false;
+        }
+
+        /** Returns what gives up those of the apps that it has now whose profile no user has. */
+        default Consumer<Set<ProfileTerms>> listApps() {
+            return _ -> {};
         }
 
         ProbeReport report();

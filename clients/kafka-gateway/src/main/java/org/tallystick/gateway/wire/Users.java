@@ -48,7 +48,7 @@ public final class Users {
      */
     public record Contents(Map<String, Entry> entries, List<Integer> wrongLines) {}
 
-    /** @param entry the one by which the user has logged in. The login lasts as long as the file has it */
+    /** @param entry the one by which the user has logged in. The login lasts as long as the file has it, and its profile has the same terms */
     record Account(String name, Entry entry, ClientProfile profile) {}
 
     private final FollowedFile followed;
@@ -65,11 +65,6 @@ public final class Users {
 
     public Path file() {
         return file;
-    }
-
-    /** See {@link FollowedFile#warning}. */
-    Optional<String> warning() {
-        return followed.warning();
     }
 
     /** Adds a user, or replaces the one of that name. */
@@ -96,7 +91,7 @@ public final class Users {
         var entries = new HashMap<String, Entry>();
         var wrongLines = new ArrayList<Integer>();
         List<byte[]> lines = lines();
-        followed.requireNotReplaced();
+        followed.requireNotMountedByItself();
         for (int i = 0; i < lines.size(); i++) {
             String text = textOf(lines.get(i));
             Matcher fields = ENTRY.matcher(text);
@@ -116,7 +111,7 @@ public final class Users {
         try {
             for (Entry user : read().entries().values()) {
                 try {
-                    profiles.add(ClientProfile.read(file.resolveSibling(user.profile())));
+                    profiles.add(ClientProfile.read(profileOf(user)));
                 } catch (ConfigException _) {
                     // That user's login reports it.
                 }
@@ -125,6 +120,10 @@ public final class Users {
             throw new UncheckedIOException(e);
         }
         return profiles;
+    }
+
+    Path profileOf(Entry user) {
+        return file.resolveSibling(user.profile());
     }
 
     /** As bytes, so that a note in any encoding is written back as it was. */
@@ -179,7 +178,7 @@ public final class Users {
             // An unknown name takes as long as a wrong password.
             byte[] hash = hash(password, user == null ? new byte[SALT_BYTES] : HEX.parseHex(user.salt()));
             return user != null && MessageDigest.isEqual(hash, HEX.parseHex(user.hash()))
-                    ? Optional.of(new Account(name, user, ClientProfile.read(file.resolveSibling(user.profile()))))
+                    ? Optional.of(new Account(name, user, ClientProfile.read(profileOf(user))))
                     : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,13 +76,12 @@ class UsersTest {
         assertThat(users.file()).hasContent(clean);
     }
 
-    /** OUT-13. The table is as Linux shows it once `remove-user` has replaced the file, or an editor has kept it as a backup. */
+    /** OUT-13 and KN-25. Linux shows the first source also once a link outside has been turned to another file. */
     @ParameterizedTest
-    @ValueSource(strings = {"/srv/users//deleted", "/srv/users~"})
-    void nobodyLogsInByAMountedFileThatHasBeenReplacedOutside(String source) throws IOException {
-        var mounted = new Users(new FollowedFile(users.file(), mountFrom("/srv/users")));
+    @ValueSource(strings = {"/srv/users", "/srv/users//deleted", "/srv/users~"})
+    void nobodyLogsInByAFileThatIsMountedByItself(String source) throws IOException {
+        var mounted = new Users(new FollowedFile(users.file(), mountTable()));
         var lastKnown = new LastKnownUsers(mounted);
-        assertThat(mounted.warning()).isPresent();
         assertThat(lastKnown.read().entries()).containsKey("ana");
 
         mountFrom(source);
@@ -94,15 +94,15 @@ class UsersTest {
     }
 
     @Test
-    void aGatewayDoesNotStartOnAMountedFileThatWasReplacedBefore() throws IOException {
-        var mounted = new Users(new FollowedFile(users.file(), mountFrom("/srv/users//deleted")));
+    void aGatewayDoesNotStartOnAFileThatIsMountedByItself() throws IOException {
+        var mounted = new Users(new FollowedFile(users.file(), mountFrom("/srv/users")));
 
         assertThatThrownBy(mounted::read).isInstanceOf(FollowedFile.ReplacedException.class);
     }
 
     @Test
     void aFailureToReadRemovesNobodyUnlessTheFileHasChanged() throws IOException {
-        Path table = mountFrom("/srv/users");
+        Path table = mountTable();
         var lastKnown = new LastKnownUsers(new Users(new FollowedFile(users.file(), table)));
         lastKnown.read();
         Files.delete(table);
@@ -117,10 +117,16 @@ class UsersTest {
         assertThat(lastKnown.isUnchanged()).isFalse();
     }
 
-    private Path mountFrom(String source) throws IOException {
+    private Path mountTable() throws IOException {
         return Files.writeString(
                 users.file().resolveSibling("mountinfo"),
-                "21 1 8:1 / / rw - ext4 /dev/sda1 rw\n22 21 8:1 /a\\040b /my\\040files rw - ext4 /dev/sda1 rw\n23 21 8:1 "
-                        + source + " " + users.file().toRealPath() + " rw - ext4 /dev/sda1 rw\n");
+                "21 1 8:1 / / rw - ext4 /dev/sda1 rw\n22 21 8:1 /a\\040b /my\\040files rw - ext4 /dev/sda1 rw\n");
+    }
+
+    private Path mountFrom(String source) throws IOException {
+        return Files.writeString(
+                mountTable(),
+                "23 21 8:1 " + source + " " + users.file().toRealPath() + " rw - ext4 /dev/sda1 rw\n",
+                StandardOpenOption.APPEND);
     }
 }

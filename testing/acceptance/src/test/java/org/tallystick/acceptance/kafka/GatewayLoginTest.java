@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.gateway.wire.Users;
 import org.tallystick.ledger.log.Retention;
 
@@ -66,6 +68,67 @@ class GatewayLoginTest {
             assertThatThrownBy(leaver::receive).isInstanceOf(EOFException.class);
             assertThatThrownBy(leaked::receive).isInstanceOf(EOFException.class);
             assertThat(ana.askForBrokerId()).isEqualTo(broker);
+        }
+    }
+
+    /** OUT-308. */
+    @Test
+    void aUserWhoseProfileGetsANewCredentialIsDisconnectedSoThatItGoesOnUnderThat() throws Exception {
+        Path app = Files.move(gatewayRig.newProfile(0, "renewed"), folder.resolve("in-use.profile"));
+        new Users(folder.resolve("users")).set("renewed", "secret", app);
+        try (var ana = logIn("ana");
+                var renewed = logIn("renewed")) {
+            int broker = renewed.askForBrokerId();
+
+            Files.move(gatewayRig.newProfile(0, "renewed"), app, StandardCopyOption.ATOMIC_MOVE);
+
+            assertThatThrownBy(renewed::receive).isInstanceOf(EOFException.class);
+            assertThat(ana.askForBrokerId()).isEqualTo(broker);
+            try (var again = logIn("renewed")) {
+                assertThat(again.askForBrokerId()).isEqualTo(broker);
+            }
+        }
+    }
+
+    /** GW-2402. */
+    @Test
+    void aUserIsNotServedUnderAnotherProfileOfItsKeysThatKeepsFewerSecrets() throws Exception {
+        var users = new Users(folder.resolve("users"));
+        Path first = gatewayRig.newProfile(0, "careful");
+        ClientProfile lax = ClientProfile.read(first);
+        Path strict = folder.resolve("strict.profile");
+        var secret = new SecretTopics("payments", lax.roster().memberName(0));
+        new ClientProfile(
+                        lax.roster(),
+                        lax.keys(),
+                        lax.credential(),
+                        lax.home(),
+                        lax.keyring().expecting(List.of(secret)))
+                .write(strict, gatewayRig.exchange.folder().rosterFile());
+        users.set("lax", "secret", first);
+        users.set("strict", "secret", strict);
+        logIn("lax").close();
+
+        assertThatThrownBy(() -> logIn("strict").close()).isInstanceOf(IOException.class);
+
+        users.remove("lax");
+        logIn("strict").close();
+        gateway.awaitOutput("careful under a profile that no user has any more");
+    }
+
+    /** GW-2401 and GW-2403. */
+    @Test
+    void anAppWhoseLastUserIsRemovedIsLeftToAnotherGateway() throws Exception {
+        var users = new Users(folder.resolve("users"));
+        Path app = gatewayRig.newProfile(0, "moving");
+        users.set("moving", "secret", app);
+        logIn("moving").close();
+
+        users.remove("moving");
+
+        gateway.awaitOutput("moving under a profile that no user has any more");
+        try (var own = gatewayRig.startGateway(GatewayRig.freePort(), app)) {
+            own.awaitOutput("ready:");
         }
     }
 
