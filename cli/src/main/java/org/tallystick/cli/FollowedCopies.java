@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.SlimFrame;
@@ -47,7 +48,7 @@ final class FollowedCopies implements MirrorSource {
     }
 
     @Override
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight) throws IOException {
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention) throws IOException {
         var frames = new ArrayList<byte[]>();
         long reached = fetch.afterHeight();
         int bytesLeft = Math.min(fetch.softLimitBytes(), ToNode.MAX_MIRRORED_BYTES);

@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -10,7 +11,9 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
@@ -19,6 +22,8 @@ public final class ReadRights {
     public final ChainHead head;
     private final Permissions permissions;
     private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
+    /** By the first partition of each placement. */
+    private final NavigableMap<Integer, Retention> retentions = new TreeMap<>();
 
     /** Call it on the catalog's thread. */
     public ReadRights(Catalog catalog, Supplier<Roster> latestRoster) {
@@ -30,6 +35,14 @@ public final class ReadRights {
                 .toList();
         permissions.follow(catalog, all);
         all.forEach(placement -> placements.put(placement.firstPartition(), placement));
+        for (Topic topic : catalog.topics()) {
+            topic.placements().forEach(placement -> retentions.put(placement.firstPartition(), topic.retention()));
+        }
+    }
+
+    /** For a partition that it knows. */
+    public Retention retentionOf(int partition) {
+        return Objects.requireNonNull(retentions.floorEntry(partition)).getValue();
     }
 
     /** Empty if it knows of no such partition. */

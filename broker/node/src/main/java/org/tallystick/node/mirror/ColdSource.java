@@ -7,6 +7,7 @@ import org.tallystick.cold.BucketReader;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -36,8 +37,8 @@ public final class ColdSource implements MirrorSource {
     }
 
     @Override
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight) throws IOException {
-        return bucket.answer(fetch, group, governanceHeight);
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention) throws IOException {
+        return bucket.answer(fetch, group, governanceHeight, retention, System.currentTimeMillis());
     }
 
     @Override

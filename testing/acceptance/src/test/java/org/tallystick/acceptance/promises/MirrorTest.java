@@ -10,8 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +47,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Address;
@@ -196,12 +195,55 @@ class MirrorTest {
                 assertReadsAll(files.issue(0, "reader").withMirrors(List.of(name)));
                 assertThat(failures).isEmpty();
                 Wait.until("the metrics were served", () -> sentBytes() > 0.9 * payloadBytes);
-                assertThat(counterAt(nodeHttp, "clients_backlog_bytes")).isLessThan(payloadBytes / 10);
+                assertThat(deliveredByTheMembers(files)).isLessThan(payloadBytes / 10);
 
                 assertReadsAll(files.issue(0, "without"));
-                assertThat(counterAt(nodeHttp, "clients_backlog_bytes")).isPositive();
+                Wait.until("the members' metrics showed all of it", () -> deliveredByTheMembers(files) > payloadBytes);
             }
         }
+    }
+
+    @Test
+    void aMirrorOfColdHistoryServesNothingThatHasExpiredBySizeOrByAge() throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        LocalColdStores.addTo(files, Map.of("uploadSeconds", 1, "segmentKib", 256));
+        Path store = LocalColdStores.folderOf(files, 0, 0);
+        files.issue(0, "mirror").write(folder.resolve("mirror.profile"), files.rosterFile());
+        configure(store);
+        ClientProfile reader = files.issue(0, "reader");
+        var nothing = new ToClient.Fetched(7, 1, null);
+        try (var nodes = new LocalExchange(files, NodeInThisJvm::new);
+                TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
+            nodes.startAll();
+            Wait.on(app.createTopic("trade", PARTITIONS));
+            publish(app, 0, 10 * PARTITIONS, Limits.MIB / 2);
+            Wait.until("something was uploaded", () -> !segmentsIn(store).isEmpty());
+            try (var _ = tally("mirror mirror.json").awaitOutput("ready")) {
+                Wait.until("it served the first batch", () -> holdsARange(answerTo(reader)));
+
+                shorten(app, files, new Retention(Retention.DEFAULT.millis(), 2 * Limits.MIB));
+                publish(app, 0, PARTITIONS, Limits.MIB / 2);
+                Wait.until("the members dropped it", () -> startOf(app).nextOffset() > 0);
+                Wait.until("the mirror refused it", () -> answerTo(reader).equals(nothing));
+                Wait.until("it served the rest", () -> holdsARange(answerTo(reader, startOf(app).height())));
+                assertThat(segmentsIn(store))
+                        .anyMatch(file -> SegmentName.parse(1, String.valueOf(file.getFileName()))
+                                .orElseThrow()
+                                .holds(1));
+
+                long keptAfter = startOf(app).height();
+                shorten(app, files, new Retention(1000, Retention.UNLIMITED));
+                Wait.until("it refused the rest", () -> answerTo(reader, keptAfter).equals(nothing));
+            }
+        }
+    }
+
+    private static ChainHead startOf(TallyClient app) {
+        return Wait.on(app.spanOfOffsets(FIRST)).start().batch();
+    }
+
+    private static boolean holdsARange(ToClient answer) {
+        return answer instanceof ToClient.Fetched fetched && fetched.range() != null;
     }
 
     private static void writeBucketKeys(Path file, String secret) throws IOException {
@@ -225,7 +267,8 @@ class MirrorTest {
             publish(app, 0, MESSAGES / 2 - PARTITIONS, MESSAGE_BYTES);
             // A checkpoint is due after each mebibyte.
             publish(app, MESSAGES / 2 - PARTITIONS, MESSAGES / 2, Limits.MIB);
-            exportUntilNow();
+            follow(MESSAGES / 2);
+            carryOver(() -> {});
             try (var _ = tally("mirror mirror.json").awaitOutput("ready")) {
                 // A checkpoint between two periods has no message, and yet a subscriber cannot go on without it.
                 Wait.until(
@@ -235,17 +278,10 @@ class MirrorTest {
                                         .orElseThrow()
                                         .timeMillis());
                 publish(app, MESSAGES / 2, MESSAGES, MESSAGE_BYTES);
-                exportUntilNow();
+                follow(MESSAGES / 2);
+                carryOver(() -> letTheMirrorLook(files.issue(0, "early")));
                 tally("verify copy --roster roster.json").finish().succeeded();
-                Decision shorter = Wait.on(app.governance()
-                        .propose(
-                                files.authority(0),
-                                "",
-                                new SetRetention("trade", new Retention(1000, Retention.UNLIMITED))));
-                for (int member : List.of(1, 2)) {
-                    Wait.on(app.governance()
-                            .vote(files.authority(member), shorter.motion().digest(), true));
-                }
+                shorten(app, files, new Retention(1000, Retention.UNLIMITED));
                 Wait.until(
                         "all had expired",
                         () -> IntStream.range(0, PARTITIONS)
@@ -262,11 +298,48 @@ class MirrorTest {
         }
     }
 
-    private void exportUntilNow() {
-        tally("export trade --follow --every 0.2 --out copy --profile client.profile --until "
-                        + Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS))
-                .finish()
-                .succeeded();
+    private static void shorten(TallyClient app, ExchangeFolder files, Retention retention) {
+        Decision shorter = Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", retention)));
+        for (int member : List.of(1, 2)) {
+            Wait.on(app.governance().vote(files.authority(member), shorter.motion().digest(), true));
+        }
+    }
+
+    /** Runs a follower until it has written so many messages. */
+    private void follow(int messages) {
+        try (var follower = tally("export trade --follow --every 0.2 --out followed --profile client.profile")) {
+            follower.awaitOutput("with " + messages + " messages");
+        }
+    }
+
+    /** As rsync may: a period's folder and its proof come first, and the mirror has to look before the rest is there. */
+    private void carryOver(Runnable meanwhile) throws IOException {
+        List<Path> files;
+        try (Stream<Path> all = Files.walk(folder.resolve("followed"))) {
+            files = all.map(folder.resolve("followed")::relativize)
+                    .filter(file -> file.getNameCount() == 2 && file.toString().startsWith("until-"))
+                    .filter(file -> !Files.exists(folder.resolve("copy").resolve(file)))
+                    .toList();
+        }
+        for (boolean isProof : List.of(true, false)) {
+            for (Path file : files) {
+                if (file.endsWith("whole.period") == isProof) {
+                    Path target = folder.resolve("copy").resolve(file);
+                    Files.createDirectories(target.getParent());
+                    Files.copy(folder.resolve("followed").resolve(file), target);
+                }
+            }
+            if (isProof) {
+                meanwhile.run();
+            }
+        }
+    }
+
+    /** It looks for new periods at most once a second, and only when it lacks a batch. */
+    private void letTheMirrorLook(ClientProfile app) {
+        long untilNanos = System.nanoTime() + Duration.ofMillis(1100).toNanos();
+        Wait.until("a second had passed", () -> System.nanoTime() > untilNanos);
+        assertThat(answerTo(app, 1L << 40)).isEqualTo(new ToClient.Fetched(7, 1, null));
     }
 
     /** Each is a batch of its own. */
@@ -360,6 +433,10 @@ class MirrorTest {
 
     /** The first answer to a request that no library has thought better of. */
     private ToClient answerTo(ClientProfile app) {
+        return answerTo(app, 0);
+    }
+
+    private ToClient answerTo(ClientProfile app, long afterHeight) {
         var answer = new CompletableFuture<ToClient>();
         try (var transport = new Transport("asking", 1)) {
             transport.connect(
@@ -368,7 +445,7 @@ class MirrorTest {
                         public void onFrame(Connection connection, ByteBuffer payload) {
                             ToClient message = ByteReader.decode(payload, ToClient::read);
                             if (message instanceof ToClient.StandingIs) {
-                                connection.send(new ToNode.Fetch(7, 1, 0, 0, 1));
+                                connection.send(new ToNode.Fetch(7, 1, afterHeight, afterHeight, 1));
                             } else {
                                 answer.complete(message);
                             }
@@ -385,6 +462,14 @@ class MirrorTest {
 
     private long sentBytes() {
         return BenchMirrors.counterAt(http, "mirror_sent_bytes").orElse(0);
+    }
+
+    /** Unlike their count of backlogs, this does not depend on how old the batches are. A node that does not answer fails the test. */
+    private static long deliveredByTheMembers(ExchangeFolder files) {
+        return IntStream.range(0, files.nodeCount())
+                .mapToObj(member -> NodeConfig.read(files.configFile(member)).httpListen())
+                .mapToLong(node -> BenchMirrors.counterAt(node, "clients_delivered_bytes").orElseThrow())
+                .sum();
     }
 
     private static long counterAt(Address node, String name) {
