@@ -185,7 +185,8 @@ Read these first.
 | [reading-a-backlog](reading-a-backlog.md) | A backlog travels as cold history stores it, and the window grows with the round trip. | Holds |
 | [a-thousand-replicas](a-thousand-replicas.md) | 143 groups ran on one machine, through a freeze, new keys and outages. The checker found no violation. A change of keys and a start of all are bound by its cores. | Holds |
 | [returns-against-their-targets](returns-against-their-targets.md) | Each target for backlogs and for size, what was tried for it, and why it is met or missed. | Holds |
-| [mirrors](mirrors.md) | Backlogs come from processes without a vote, whose word never counts. | Holds |
+| [mirrors](mirrors.md) | Backlogs come from processes without a vote, whose word never counts. | Amended by [mirrors-as-sources](mirrors-as-sources.md) |
+| [mirrors-as-sources](mirrors-as-sources.md) | A reader asks every mirror before a gap, leaves a slow one in time, and blames none for what is true. | Holds |
 | [refilling-a-store](refilling-a-store.md) | All peers refill a lost store at once, and buckets may be locked. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 | [a-gateway-without-a-disk](a-gateway-without-a-disk.md) | The gateway keeps what Kafka's clients expect of a broker in the exchange. | Amended by [producers-without-a-pool](producers-without-a-pool.md) and [one-gateway-for-an-app](one-gateway-for-an-app.md) |

@@ -393,6 +393,15 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-506](bug-lib-506.md) | LIB-506: with clocks a minute apart, the older process of a named ID fences the newer |
 | [bug-guest-301](bug-guest-301.md) | GUEST-301: renewing a guest doubled its numbered messages |
 | [bug-rev-313](bug-rev-313.md) | REV-313 and REV-310: a forbidden guest came back, and grants in force were called void |
+| [bug-lib-301](bug-lib-301.md) | LIB-301: an honest mirror showed a subscriber a lost branch |
+| [bug-out-304](bug-out-304.md) | OUT-304: with two mirrors, subscribers missed at random what a copy held |
+| [bug-out-305](bug-out-305.md) | OUT-305: a mirror never served a period that it had seen half copied |
+| [bug-out-306](bug-out-306.md) | OUT-306: a copy that began after a trim, or had a hole, was not served |
+| [bug-kn-15](bug-kn-15.md) | KN-15: an honest mirror was blamed for a member's word |
+| [bug-ops-308](bug-ops-308.md) | OPS-308: after changes of keys, an honest mirror's data was called forged |
+| [bug-kn-16](bug-kn-16.md) | KN-16: a slow mirror kept a reader from ever reading a briefly kept topic |
+| [bug-rev-308](bug-rev-308.md) | REV-308: a slow mirror could cost a reader messages that the members had |
+| [bug-kn-24](bug-kn-24.md) | KN-24: a mirror served expired messages from cold history |
 
 ## The Kafka gateway
 

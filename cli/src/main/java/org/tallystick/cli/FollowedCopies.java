@@ -48,7 +48,8 @@ final class FollowedCopies implements MirrorSource {
     }
 
     @Override
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention) throws IOException {
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention)
+            throws IOException {
         var frames = new ArrayList<byte[]>();
         long reached = fetch.afterHeight();
         int bytesLeft = Math.min(fetch.softLimitBytes(), ToNode.MAX_MIRRORED_BYTES);

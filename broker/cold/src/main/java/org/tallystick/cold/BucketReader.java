@@ -90,7 +90,9 @@ public final class BucketReader {
      * @param governanceHeight that by which the reader has been judged. No batch that names a later one is shown
      * @param retention the topic's. No block is shown of which any batch has passed it
      */
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention, long nowMillis) throws IOException {
+    public List<byte[]> answer(
+            ToNode.Fetch fetch, int group, long governanceHeight, Retention retention, long nowMillis)
+            throws IOException {
         var frames = new ArrayList<byte[]>();
         long reached = fetch.afterHeight();
         int bytesLeft = Math.min(fetch.softLimitBytes(), ToNode.MAX_MIRRORED_BYTES);
@@ -146,7 +148,8 @@ public final class BucketReader {
     }
 
     /** Times never fall, so the block is unpacked only if the batch before it is that old. Its body begins the bytes. */
-    private static boolean isOlderThan(long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
+    private static boolean isOlderThan(
+            long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
         return block.parent().timeMillis() < millis
                 && directory.uncheckedBatchesOf(block, ByteBuffer.wrap(bytes)).stream()
                         .limit(1)

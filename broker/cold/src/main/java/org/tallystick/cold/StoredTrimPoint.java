@@ -39,7 +39,8 @@ final class StoredTrimPoint {
                 }
                 int bytes = block.startBytes() + block.bodyBytes();
                 byte[] both = bucket.part(place, name.directoryBytes() + block.position(), bytes);
-                var body = ByteBuffer.wrap(both, block.startBytes(), block.bodyBytes()).slice();
+                var body = ByteBuffer.wrap(both, block.startBytes(), block.bodyBytes())
+                        .slice();
                 for (Batch batch : directory.bodyOf(block, body).batches().reversed()) {
                     Checkpoint checkpoint = batch.checkpoint();
                     if (checkpoint != null) {
@@ -71,7 +72,9 @@ final class StoredTrimPoint {
             if (!page.isEmpty() && page.size() < PAGE) {
                 return last;
             }
-            leap = page.isEmpty() ? leap / 2 : Math.min(1L << 40, leap + page.getLast().lastHeight() - from + 1);
+            leap = page.isEmpty()
+                    ? leap / 2
+                    : Math.min(1L << 40, leap + page.getLast().lastHeight() - from + 1);
         }
     }
 }

@@ -37,7 +37,8 @@ public final class ColdSource implements MirrorSource {
     }
 
     @Override
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention) throws IOException {
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention)
+            throws IOException {
         return bucket.answer(fetch, group, governanceHeight, retention, System.currentTimeMillis());
     }
 

@@ -69,7 +69,8 @@ final class MirrorSession implements ConnectionHandler {
             QueryError refusal = refusalBy(rights, fetch.partition());
             if (rights != null && refusal == null && connection.isOpen()) {
                 int group = rights.groupOf(fetch.partition()).orElseThrow();
-                frames = mirror.source.answer(fetch, group, rights.head.height(), rights.retentionOf(fetch.partition()));
+                frames =
+                        mirror.source.answer(fetch, group, rights.head.height(), rights.retentionOf(fetch.partition()));
             }
             error = refusal;
         } catch (IOException e) {

@@ -41,7 +41,7 @@ class MirrorQueueTest {
         try (var transport = new Transport("asking", 1);
                 var mirror = new Mirror(
                         config,
-                        (_, _, _) -> List.of(),
+                        (_, _, _, _) -> List.of(),
                         reader -> CompletableFuture.completedFuture(Optional.of(reader.apply(catalog))),
                         files::roster)) {
             // As if a store that hangs held all the memory, and a crowd had taken all places but two.

@@ -225,7 +225,9 @@ class MirrorTest {
                 publish(app, 0, PARTITIONS, Limits.MIB / 2);
                 Wait.until("the members dropped it", () -> startOf(app).nextOffset() > 0);
                 Wait.until("the mirror refused it", () -> answerTo(reader).equals(nothing));
-                Wait.until("it served the rest", () -> holdsARange(answerTo(reader, startOf(app).height())));
+                Wait.until(
+                        "it served the rest",
+                        () -> holdsARange(answerTo(reader, startOf(app).height())));
                 assertThat(segmentsIn(store))
                         .anyMatch(file -> SegmentName.parse(1, String.valueOf(file.getFileName()))
                                 .orElseThrow()
@@ -233,7 +235,8 @@ class MirrorTest {
 
                 long keptAfter = startOf(app).height();
                 shorten(app, files, new Retention(1000, Retention.UNLIMITED));
-                Wait.until("it refused the rest", () -> answerTo(reader, keptAfter).equals(nothing));
+                Wait.until(
+                        "it refused the rest", () -> answerTo(reader, keptAfter).equals(nothing));
             }
         }
     }
@@ -299,9 +302,11 @@ class MirrorTest {
     }
 
     private static void shorten(TallyClient app, ExchangeFolder files, Retention retention) {
-        Decision shorter = Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", retention)));
+        Decision shorter =
+                Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", retention)));
         for (int member : List.of(1, 2)) {
-            Wait.on(app.governance().vote(files.authority(member), shorter.motion().digest(), true));
+            Wait.on(app.governance()
+                    .vote(files.authority(member), shorter.motion().digest(), true));
         }
     }
 
@@ -468,7 +473,8 @@ class MirrorTest {
     private static long deliveredByTheMembers(ExchangeFolder files) {
         return IntStream.range(0, files.nodeCount())
                 .mapToObj(member -> NodeConfig.read(files.configFile(member)).httpListen())
-                .mapToLong(node -> BenchMirrors.counterAt(node, "clients_delivered_bytes").orElseThrow())
+                .mapToLong(node ->
+                        BenchMirrors.counterAt(node, "clients_delivered_bytes").orElseThrow())
                 .sum();
     }
 

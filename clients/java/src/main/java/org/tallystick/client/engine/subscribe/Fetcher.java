@@ -338,6 +338,7 @@ final class Fetcher implements RouteUser {
             forgetSubscription(assignment);
             assignment.refusals = 0;
             assignment.mirrorAgainAtMicros = Long.MIN_VALUE;
+            assignment.mirrorFromMillis = 0;
             assignment.cursor.forgetClaim();
             unsubscribed.add(assignment);
         }

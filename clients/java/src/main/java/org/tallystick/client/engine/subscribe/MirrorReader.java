@@ -30,7 +30,7 @@ import org.tallystick.ledger.wire.ToNode;
  *   <li>It takes what the members have too only from a place that it has pinned or saved, and while that is quick and safe from the
  *       retention ({@link MirroredBacklog}).
  *   <li>It takes nothing until a quorum has named the last recovery, in answer to a question that was put after the partition left its
- *       subscription. A mirror knows of no recovery, and a lost batch keeps its certificate.
+ *       subscription, and it asks again every ten seconds. A mirror knows of no recovery, and a lost batch keeps its certificate.
  *   <li>A mirror is called false only for what is false. A genuine range that is of no use is {@linkplain
  *       InvalidProofException#isOutdated outdated}, and concerns only its partition.
  * </ul>

@@ -24,6 +24,7 @@ final class MirrorTurns {
     private final Scheduler.DeferredTask step;
     private final Set<MirrorErrand> waiting = new LinkedHashSet<>(0);
     private @Nullable MirrorLink link;
+    private boolean awaitsQuorum;
 
     MirrorTurns(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, MirrorAddress mirror) {
         this.scheduler = scheduler;
@@ -54,8 +55,16 @@ final class MirrorTurns {
         MirrorLink open = link;
         if (open != null && open.failure() != null) {
             onFailed(open);
-        } else if (fetcher.isPaused()) {
+        } else if (fetcher.isPaused() || awaitsQuorum) {
             return;
+        } else if (open != null && !fetcher.recoveryCheck.isFresh()) {
+            // No connection need have broken at a recovery, least of all while the application or its process stood
+            // still.
+            awaitsQuorum = true;
+            fetcher.recoveryCheck.askAnew(() -> {
+                awaitsQuorum = false;
+                proceed();
+            });
         } else if (open != null) {
             takeNext(open);
             askForMore(open);

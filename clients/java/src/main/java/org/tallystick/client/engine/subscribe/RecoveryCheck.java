@@ -3,6 +3,7 @@ package org.tallystick.client.engine.subscribe;
 import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +73,7 @@ final class RecoveryCheck {
     private final Map<Integer, Integer> topicCheckedAfter = new HashMap<>(0);
 
     private boolean isAsking;
+    private long concludedAtMicros;
 
     /** The latest recovery that a member has named since the last look, on its bare word. */
     private int namedRecovery;
@@ -91,6 +93,11 @@ final class RecoveryCheck {
     void start(Assignment assignment) {
         waiting.add(assignment);
         ask.request();
+    }
+
+    /** Whether the members have lately answered, or failed to. */
+    boolean isFresh() {
+        return scheduler.now() - concludedAtMicros < TIMEOUT_MICROS;
     }
 
     /** Calls back once the members have answered a question that was put after this call, or have failed to. */
@@ -159,6 +166,7 @@ final class RecoveryCheck {
         QuorumQuery.askForLastRecovery(route, known, stated -> {
             isAsking = false;
             known.conclude(stated);
+            concludedAtMicros = scheduler.now();
             List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
             starting.forEach(this::proceed);
             callers.forEach(Runnable::run);

@@ -281,6 +281,26 @@ class MirrorsAsSourcesTest {
     }
 
     @Test
+    void whatAMirrorSentBeforeALongPauseIsJudgedByTheRecoveriesSince() {
+        write(FIRST_ID, 10, "kept");
+        write(FIRST_ID, 20, "lost");
+        mirrors.forEach(mirror -> mirror.copies(FIRST_ID, height -> true));
+        exchange.runFor(60_000);
+        subscriber.seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> mirrors.stream().anyMatch(mirror -> mirror.fetches > 0));
+        subscriber.pauseAll();
+        exchange.log.recover(FIRST_ID, 10);
+        write(FIRST_ID, 20, "new");
+        exchange.runFor(60_000);
+
+        subscriber.resumeAll();
+        exchange.runFor(3_000);
+
+        assertThat(app.texts()).hasSize(30).doesNotContain("lost");
+        assertThat(fromMirrors()).isPositive();
+    }
+
+    @Test
     void aLostPositionDoesNotJumpIntoACopyOfTheKeptLog() {
         write(FIRST_ID, 15, "read");
         read(Start.beginning());
