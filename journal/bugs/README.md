@@ -393,6 +393,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-506](bug-lib-506.md) | LIB-506: with clocks a minute apart, the older process of a named ID fences the newer |
 | [bug-guest-301](bug-guest-301.md) | GUEST-301: renewing a guest doubled its numbered messages |
 | [bug-rev-313](bug-rev-313.md) | REV-313 and REV-310: a forbidden guest came back, and grants in force were called void |
+| [bug-lib-2402](bug-lib-2402.md) | LIB-2402: `tally subscribe --from-beginning` exited 0 although it had missed messages |
+| [bug-lib-2403](bug-lib-2403.md) | LIB-2403: `tally subscribe --group` printed messages twice after a clean stop |
 | [bug-lib-301](bug-lib-301.md) | LIB-301: an honest mirror showed a subscriber a lost branch |
 | [bug-out-304](bug-out-304.md) | OUT-304: with two mirrors, subscribers missed at random what a copy held |
 | [bug-out-305](bug-out-305.md) | OUT-305: a mirror never served a period that it had seen half copied |

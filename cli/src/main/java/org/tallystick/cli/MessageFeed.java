@@ -39,10 +39,15 @@ sealed interface MessageFeed extends AutoCloseable {
         private long saveAtNanos = System.nanoTime();
 
         /** @param saved null without a group */
-        Whole(Subscriber subscriber, @Nullable SavedPositions saved) {
+        Whole(Subscriber subscriber, @Nullable SavedPositions saved, Printing printing) {
             this.subscriber = subscriber;
             this.saved = saved;
-            Runtime.getRuntime().addShutdownHook(new Thread(this::onSignal));
+            if (saved != null) {
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                    printing.end();
+                    onSignal();
+                }));
+            }
         }
 
         private synchronized void onSignal() {
@@ -62,7 +67,7 @@ sealed interface MessageFeed extends AutoCloseable {
                 if (!messages.isEmpty()) {
                     return messages;
                 }
-                beginSave().join();
+                saveNow();
                 saveAtNanos = System.nanoTime() + BETWEEN_SAVES.toNanos();
             }
             return subscriber.poll(wait);
@@ -96,7 +101,23 @@ sealed interface MessageFeed extends AutoCloseable {
         public void close() {
             try (subscriber;
                     saved) {
-                beginSave().join();
+                saveNow();
+            }
+        }
+
+        /** A failure is thrown once. If closing threw the very exception that is ending the command, that could not be reported. */
+        private void saveNow() {
+            CompletableFuture<Void> save = beginSave();
+            try {
+                save.join();
+            } finally {
+                forget(save);
+            }
+        }
+
+        private synchronized void forget(CompletableFuture<Void> ended) {
+            if (ended.equals(lastSave)) {
+                lastSave = CompletableFuture.completedFuture(null);
             }
         }
     }
@@ -108,9 +129,12 @@ sealed interface MessageFeed extends AutoCloseable {
         private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
         private boolean hasMoved;
 
-        Share(GroupSubscriber subscriber) {
+        Share(GroupSubscriber subscriber, Printing printing) {
             this.subscriber = subscriber;
-            onSignal = new Thread(subscriber::close);
+            onSignal = new Thread(() -> {
+                printing.end();
+                subscriber.close();
+            });
             Runtime.getRuntime().addShutdownHook(onSignal);
         }
 

@@ -6,12 +6,15 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.GroupSubscriber;
@@ -21,6 +24,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
@@ -73,6 +77,7 @@ final class SubscribeCommand implements Callable<Integer> {
     private boolean skipsUnreadable;
 
     private final StartingGaps startingGaps = new StartingGaps();
+    private final Printing printing = new Printing();
 
     private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
@@ -135,7 +140,7 @@ final class SubscribeCommand implements Callable<Integer> {
             if (!fromBeginning && offset == null && since == null) {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
-            print(feed);
+            print(client, feed);
         } catch (IOException e) {
             if (!SafeOutput.isReaderGone(e)) {
                 throw new CommandException("The output could not be written: " + CommandException.describe(e));
@@ -163,18 +168,14 @@ final class SubscribeCommand implements Callable<Integer> {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 var name = new TopicPartition(topicName, index);
                 if (partition == null || partition == index) {
-                    startingGaps.expect(
-                            name,
-                            client.spanOfOffsets(name)
-                                    .handle((span, error) ->
-                                            error == null ? span.end().nextOffset() : 0));
+                    startingGaps.expect(name, offsetOf(client, name, true));
                 }
             }
         }
         if (group != null && shares) {
             GroupSubscriber member = client.joinGroup(group, topicName, start, this::onWarning);
             member.whenStarted().join();
-            return new MessageFeed.Share(member);
+            return new MessageFeed.Share(member, printing);
         }
         Subscriber subscriber = client.newSubscriber();
         SavedPositions saved = group == null ? null : client.savedPositions(group, this::onWarning);
@@ -185,7 +186,7 @@ final class SubscribeCommand implements Callable<Integer> {
         } else {
             subscriber.seek(new TopicPartition(topicName, partition), start).join();
         }
-        return new MessageFeed.Whole(subscriber, saved);
+        return new MessageFeed.Whole(subscriber, saved, printing);
     }
 
     private boolean hasGroupBegun(TallyClient client) {
@@ -232,7 +233,7 @@ final class SubscribeCommand implements Callable<Integer> {
         return fromBeginning ? Start.beginning() : Start.end();
     }
 
-    private void print(MessageFeed feed) throws IOException {
+    private void print(TallyClient client, MessageFeed feed) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
@@ -248,16 +249,29 @@ final class SubscribeCommand implements Callable<Integer> {
                 throw new CommandException("Only " + printed + " of " + SafeText.count(max, "message") + " came.");
             }
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
-            for (Message message : taken) {
-                write(message, out, isTerminal);
-                startingGaps.onMessageOf(message.topicPartition());
-                printed++;
-            }
-            out.flush();
-            if (!taken.isEmpty()) {
-                feed.save(taken.stream().map(Message::positionAfter).toList());
+            printing.begin();
+            try {
+                var written = new ArrayList<Position>();
+                for (Iterator<Message> next = taken.iterator(); next.hasNext() && !printing.isEnded(); printed++) {
+                    Message message = next.next();
+                    startingGaps.onMessageOf(message.topicPartition(), other -> offsetOf(client, other, false));
+                    write(message, out, isTerminal);
+                    written.add(message.positionAfter());
+                }
+                out.flush();
+                if (!written.isEmpty()) {
+                    feed.save(written);
+                }
+            } finally {
+                printing.finish();
             }
         }
+    }
+
+    /** Of the partition's end, or of its first message that is kept. It is 0 if no quorum answers. */
+    private static CompletableFuture<Long> offsetOf(TallyClient client, TopicPartition name, boolean isEnd) {
+        return client.spanOfOffsets(name)
+                .handle((span, error) -> error == null ? (isEnd ? span.end() : span.start()).nextOffset() : 0);
     }
 
     private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {

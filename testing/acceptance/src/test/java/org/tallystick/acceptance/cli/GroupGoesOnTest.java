@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -13,12 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.client.Publisher;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
@@ -80,6 +86,43 @@ class GroupGoesOnTest {
 
         assertThat(rig.tally("subscribe earliest --group app --max 1 --idle 10").lines())
                 .containsExactly("away");
+    }
+
+    @Test
+    void aGroupThatIsStoppedOnABusyTopicPrintsNothingTwice() {
+        rig.tally("topic create busy").succeeded();
+        String subscribe = "subscribe busy --group stopped --from-beginning --profile "
+                + rig.files().profileFile();
+        var printed = new ArrayList<String>();
+        var isFlowing = new AtomicBoolean(true);
+        var sent = new ArrayList<String>();
+        try (TallyClient client =
+                        TallyClient.connect(ClientProfile.read(rig.files().profileFile()), ClientOptions.DEFAULT);
+                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+                TallyProcess reader = TallyProcess.launcher(folder, Map.of(), subscribe)) {
+            var flow = CompletableFuture.runAsync(() -> {
+                while (isFlowing.get()) {
+                    sent.add("order-" + sent.size());
+                    publisher
+                            .send(OutgoingMessage.ofText("busy", sent.getLast()))
+                            .join();
+                }
+            });
+            try {
+                printed.addAll(reader.awaitOutput("order-200").stop().lines());
+            } finally {
+                isFlowing.set(false);
+                flow.join();
+            }
+        }
+
+        printed.addAll(
+                TallyProcess.tally(folder, Map.of(), subscribe + " --idle 10 --max " + (sent.size() - printed.size()))
+                        .finish()
+                        .succeeded()
+                        .lines());
+
+        assertThat(printed).isEqualTo(sent);
     }
 
     @Test
