@@ -27,6 +27,7 @@ A reader that meets a gap connects to each mirror in turn. A silent one costs it
 A log that has never been trimmed shows no age for its first batch, so the margin before the retention is known only once that batch has come.
 
 **Wrong guesses.** The first test of KN-16 passed on the old code: the bug needs a place that looks ten seconds old, which under a retention of 4.5 s takes a client's clock that is ahead.
+A reader of the first version found that a search still gave up an honest mirror (LIB-2501): a request of 4 MiB had ten seconds in all, and a second failure was final. Now each 256 KiB renews the time, and failures count only by the time that they waste.
 The simulator's new audit of gaps first failed 3 of 16 seeds. It had counted apps that use only their home, and those use no mirror.
 
 ## In the simulator

@@ -395,6 +395,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-313](bug-rev-313.md) | REV-313 and REV-310: a forbidden guest came back, and grants in force were called void |
 | [bug-lib-2402](bug-lib-2402.md) | LIB-2402: `tally subscribe --from-beginning` exited 0 although it had missed messages |
 | [bug-lib-2403](bug-lib-2403.md) | LIB-2403: `tally subscribe --group` printed messages twice after a clean stop |
+| [bug-lib-2501](bug-lib-2501.md) | LIB-2501: a thin line to the only copy made a gap |
 | [bug-lib-301](bug-lib-301.md) | LIB-301: an honest mirror showed a subscriber a lost branch |
 | [bug-out-304](bug-out-304.md) | OUT-304: with two mirrors, subscribers missed at random what a copy held |
 | [bug-out-305](bug-out-305.md) | OUT-305: a mirror never served a period that it had seen half copied |
@@ -735,6 +736,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-sim-15](bug-new-sim-15.md) | NEW-SIM-15: while no quorum says that it is fit, a stuck slice gets an honest leader accused |
 | [bug-new-sim-16](bug-new-sim-16.md) | NEW-SIM-16: with three groups of ten, a healthy run can use up the simulator's events |
 | [bug-new-bench-1](bug-new-bench-1.md) | NEW-BENCH-1: the benchmark's clients ran out of files |
+| [bug-ci-301](bug-ci-301.md) | CI-301: `MirrorTest` expected a count of backlogs that a quick run does not make |
 
 ## Others
 

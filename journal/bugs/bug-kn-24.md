@@ -6,16 +6,16 @@
 
 **Cause.** `BucketReader` knew neither the retention nor the trim point.
 
-**Fix.** It serves no block that holds a batch older than the topic's retention, which the mirror has from the governance log. Under a limit by size it also finds the last uploaded checkpoint, and serves nothing below its trim point.
+**Fix.** It serves no block that holds a batch older than the topic's retention, which the mirror has from the governance log. Under a limit by size, only the least age is sure, so it serves nothing older than that.
 
 | Option | Why it lost |
 |---|---|
 | Ask the members for the trim point. | They show a checkpoint only to a topic's readers and publishers, and a mirror needs no rights. |
-| The uploaded checkpoint alone | It comes up to `uploadSeconds` late, and every topic would pay for the search. |
+| The last uploaded checkpoint's trim point | It was built, and failed its test. A checkpoint with no messages after it waits 288 times `uploadSeconds` for its upload, and a store takes nothing of a topic whose limit is small. |
 | The stored trim point | It is written only at the audit. |
 
 **Test.** `MirrorTest#aMirrorOfColdHistoryServesNothingThatHasExpiredBySizeOrByAge`.
 
-**Cost.** A partition with a limit by size costs a listing and a few reads every two seconds while it is being served. It was not timed.
+**Cost.** The members serve the backlogs of a topic with a limit by size, but for its least age. That limit is off by default.
 
-**What remains.** What a limit by size drops can be read until its checkpoint is uploaded. If a retention is lengthened, what was dropped under the old one and is within the new one can be read until the audit.
+**What remains.** If a retention is lengthened, what was dropped under the old one and is within the new one can be read until the audit.

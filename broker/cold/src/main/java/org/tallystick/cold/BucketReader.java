@@ -18,7 +18,6 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.SlimFrame;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -35,19 +34,13 @@ public final class BucketReader {
     /** Those of a quiet partition are so small that the subscriber's patience could run out before its request is full. */
     private static final int MOST_SEGMENTS = 64;
 
-    /** Nothing tells a mirror that a checkpoint has been uploaded. */
-    private static final Duration TRIM_POINT_LIFE = Duration.ofSeconds(2);
-
-    private static final int REMEMBERED_TRIM_POINTS = 1 << 16;
-
-    record Place(int group, SegmentName name) {}
+    private record Place(int group, SegmentName name) {}
 
     private final ObjectStore objects;
     private final Digest exchange;
     private final int member;
     private final Cache<Integer, List<SegmentName>> listings;
     private final Cache<Place, SegmentDirectory> directories;
-    private final Cache<Integer, Long> trimHeights;
 
     public BucketReader(ObjectStore objects, Digest exchange, int member, long cacheBytes, LongSupplier nanos) {
         this.objects = objects;
@@ -57,12 +50,6 @@ public final class BucketReader {
                 .maximumWeight(cacheBytes / 4)
                 .<Integer, List<SegmentName>>weigher((_, names) -> NAME_BYTES * (1 + names.size()))
                 .expireAfterWrite(LISTING_LIFE)
-                .ticker(nanos::getAsLong)
-                .executor(Runnable::run)
-                .build();
-        trimHeights = Caffeine.newBuilder()
-                .maximumSize(REMEMBERED_TRIM_POINTS)
-                .expireAfterWrite(TRIM_POINT_LIFE)
                 .ticker(nanos::getAsLong)
                 .executor(Runnable::run)
                 .build();
@@ -88,11 +75,9 @@ public final class BucketReader {
      * The frames that answer the request, but for the one that ends it. The first may begin below the height that was asked for.
      *
      * @param governanceHeight that by which the reader has been judged. No batch that names a later one is shown
-     * @param retention the topic's. No block is shown of which any batch has passed it
+     * @param keptSinceMillis no block is shown that has an older batch
      */
-    public List<byte[]> answer(
-            ToNode.Fetch fetch, int group, long governanceHeight, Retention retention, long nowMillis)
-            throws IOException {
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, long keptSinceMillis) throws IOException {
         var frames = new ArrayList<byte[]>();
         long reached = fetch.afterHeight();
         int bytesLeft = Math.min(fetch.softLimitBytes(), ToNode.MAX_MIRRORED_BYTES);
@@ -121,9 +106,7 @@ public final class BucketReader {
                 int from = blocks.getFirst().bodyPosition();
                 SegmentDirectory.Entry last = blocks.getLast();
                 byte[] bytes = part(place, name.directoryBytes() + from, last.bodyPosition() + last.bodyBytes() - from);
-                if (frames.isEmpty()
-                        && (isOlderThan(nowMillis - retention.millis(), directory, blocks.getFirst(), bytes)
-                                || isDroppedBySize(place, blocks.getFirst(), retention))) {
+                if (beginsBefore(keptSinceMillis, directory, blocks.getFirst(), bytes)) {
                     break;
                 }
                 for (SegmentDirectory.Entry block : blocks) {
@@ -148,50 +131,31 @@ public final class BucketReader {
     }
 
     /** Times never fall, so the block is unpacked only if the batch before it is that old. Its body begins the bytes. */
-    private static boolean isOlderThan(
-            long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
+    private static boolean beginsBefore(long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
         return block.parent().timeMillis() < millis
                 && directory.uncheckedBatchesOf(block, ByteBuffer.wrap(bytes)).stream()
                         .limit(1)
-                        .allMatch(first -> first.timeMillis() < millis);
-    }
-
-    private boolean isDroppedBySize(Place place, SegmentDirectory.Entry block, Retention retention) throws IOException {
-        if (retention.bytes() == Retention.UNLIMITED) {
-            return false;
-        }
-        int partition = place.name.partition();
-        Long trimHeight = trimHeights.getIfPresent(partition);
-        if (trimHeight == null) {
-            trimHeight = new StoredTrimPoint(this, place.group, partition).height();
-            trimHeights.put(partition, trimHeight);
-        }
-        return block.parent().height() < trimHeight;
-    }
-
-    /** Those that end at this height or later, in their order. */
-    List<SegmentName> namesFrom(int group, int partition, long height, int limit) throws IOException {
-        String folder = folderOf(group, partition);
-        return objects.list(folder, folder + SegmentName.justBefore(height), limit).stream()
-                .filter(key -> key.startsWith(folder))
-                .flatMap(key -> SegmentName.parse(partition, key.substring(folder.length())).stream())
-                .toList();
+                        .anyMatch(first -> first.timeMillis() < millis);
     }
 
     /** That of the latest recovery, if several hold the height. */
-    @Nullable
-    SegmentName holding(int group, int partition, long height) throws IOException {
+    private @Nullable SegmentName holding(int group, int partition, long height) throws IOException {
         List<SegmentName> known = Objects.requireNonNullElse(listings.getIfPresent(partition), List.of());
         List<SegmentName> found = ColdLog.holding(known, height);
         if (found.isEmpty()) {
-            List<SegmentName> listed = namesFrom(group, partition, height, NAMES_AHEAD);
+            String folder = folderOf(group, partition);
+            List<SegmentName> listed =
+                    objects.list(folder, folder + SegmentName.justBefore(height), NAMES_AHEAD).stream()
+                            .filter(key -> key.startsWith(folder))
+                            .flatMap(key -> SegmentName.parse(partition, key.substring(folder.length())).stream())
+                            .toList();
             listings.put(partition, listed);
             found = ColdLog.holding(listed, height);
         }
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    SegmentDirectory directoryOf(Place place) throws IOException {
+    private SegmentDirectory directoryOf(Place place) throws IOException {
         SegmentDirectory directory = directories.getIfPresent(place);
         if (directory == null) {
             directory = SegmentDirectory.read(new ByteReader(part(place, 0, place.name.directoryBytes())));
@@ -200,7 +164,7 @@ public final class BucketReader {
         return directory;
     }
 
-    byte[] part(Place place, int from, int length) throws IOException {
+    private byte[] part(Place place, int from, int length) throws IOException {
         MalformedException.require(
                 from >= 0 && length > 0 && length <= 2 * Limits.MAX_FRAME_BYTES, "its directory is damaged");
         byte[] bytes = objects.get(folderOf(place.group, place.name.partition()) + place.name.text(), from, length)

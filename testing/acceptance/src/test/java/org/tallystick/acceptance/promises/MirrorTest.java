@@ -216,27 +216,24 @@ class MirrorTest {
                 TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
             nodes.startAll();
             Wait.on(app.createTopic("trade", PARTITIONS));
-            publish(app, 0, 10 * PARTITIONS, Limits.MIB / 2);
+            publish(app, 0, PARTITIONS, Limits.MIB / 2);
             Wait.until("something was uploaded", () -> !segmentsIn(store).isEmpty());
             try (var _ = tally("mirror mirror.json").awaitOutput("ready")) {
                 Wait.until("it served the first batch", () -> holdsARange(answerTo(reader)));
 
-                shorten(app, files, new Retention(Retention.DEFAULT.millis(), 2 * Limits.MIB));
-                publish(app, 0, PARTITIONS, Limits.MIB / 2);
+                setRetention(app, files, new Retention(Retention.DEFAULT.millis(), Limits.MIB));
+                Wait.until("it refused what may go by size", () -> answerTo(reader).equals(nothing));
+                setRetention(app, files, new Retention(Retention.DEFAULT.millis(), Limits.MIB, 3_600_000));
+                Wait.until("it served what is within the least age", () -> holdsARange(answerTo(reader)));
+                setRetention(app, files, new Retention(1000, Retention.UNLIMITED));
                 Wait.until("the members dropped it", () -> startOf(app).nextOffset() > 0);
-                Wait.until("the mirror refused it", () -> answerTo(reader).equals(nothing));
-                Wait.until(
-                        "it served the rest",
-                        () -> holdsARange(answerTo(reader, startOf(app).height())));
-                assertThat(segmentsIn(store))
-                        .anyMatch(file -> SegmentName.parse(1, String.valueOf(file.getFileName()))
-                                .orElseThrow()
-                                .holds(1));
 
-                long keptAfter = startOf(app).height();
-                shorten(app, files, new Retention(1000, Retention.UNLIMITED));
-                Wait.until(
-                        "it refused the rest", () -> answerTo(reader, keptAfter).equals(nothing));
+                Wait.until("it refused what is too old", () -> answerTo(reader).equals(nothing));
+                assertThat(segmentsIn(store))
+                        .anyMatch(file -> String.valueOf(file.getParent()).endsWith("00000001")
+                                && SegmentName.parse(1, String.valueOf(file.getFileName()))
+                                        .orElseThrow()
+                                        .holds(1));
             }
         }
     }
@@ -284,7 +281,7 @@ class MirrorTest {
                 follow(MESSAGES / 2);
                 carryOver(() -> letTheMirrorLook(files.issue(0, "early")));
                 tally("verify copy --roster roster.json").finish().succeeded();
-                shorten(app, files, new Retention(1000, Retention.UNLIMITED));
+                setRetention(app, files, new Retention(1000, Retention.UNLIMITED));
                 Wait.until(
                         "all had expired",
                         () -> IntStream.range(0, PARTITIONS)
@@ -301,12 +298,12 @@ class MirrorTest {
         }
     }
 
-    private static void shorten(TallyClient app, ExchangeFolder files, Retention retention) {
-        Decision shorter =
+    private static void setRetention(TallyClient app, ExchangeFolder files, Retention retention) {
+        Decision decision =
                 Wait.on(app.governance().propose(files.authority(0), "", new SetRetention("trade", retention)));
         for (int member : List.of(1, 2)) {
             Wait.on(app.governance()
-                    .vote(files.authority(member), shorter.motion().digest(), true));
+                    .vote(files.authority(member), decision.motion().digest(), true));
         }
     }
 

@@ -14,7 +14,6 @@ import org.tallystick.config.MirrorAddress;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
@@ -143,7 +142,7 @@ public final class SimulatedMirror implements Network.Connection {
             try {
                 List<byte[]> frames = new BucketReader(
                                 store, context.founders().roster().exchange(), member, 1L << 40, () -> 0)
-                        .answer(fetch, group, Long.MAX_VALUE, Retention.FOREVER, 0);
+                        .answer(fetch, group, Long.MAX_VALUE, 0);
                 if (!frames.isEmpty()) {
                     return frames;
                 }

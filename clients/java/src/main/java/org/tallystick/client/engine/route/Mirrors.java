@@ -61,12 +61,9 @@ public final class Mirrors {
         return network.connect(mirror, receiver);
     }
 
-    /** Returns whether it was well until now. */
-    public boolean onFailed(MirrorAddress mirror, String why) {
-        boolean wasWell = isWell(mirror);
+    public void onFailed(MirrorAddress mirror, String why) {
         failedAtMicros.put(mirror, scheduler.now());
         tell(mirror, why);
-        return wasWell;
     }
 
     /** Without holding it against the mirror. */

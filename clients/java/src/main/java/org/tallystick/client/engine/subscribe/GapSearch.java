@@ -36,6 +36,7 @@ final class GapSearch extends MirrorErrand {
     private long placeBeforeMillis;
     private boolean isProbe;
     private boolean hasCome;
+    private boolean passesAFalseRange;
 
     /** @param isUnconfirmed whether the proof, which has been verified, rests on a retired key for which no quorum has answered */
     GapSearch(
@@ -113,6 +114,9 @@ final class GapSearch extends MirrorErrand {
             assignment.fetcher.takeMirrored(assignment, range, mirrorsMember);
         } catch (InvalidProofException e) {
             if (!e.isOutdated()) {
+                // One rotten range need not cost the rest of a copy.
+                passesAFalseRange = !isProbe;
+                source.uselessUpToHeight = isProbe ? source.uselessUpToHeight : range.last().height();
                 throw e;
             }
             if (source.uselessUpToHeight == 0) {
@@ -161,10 +165,16 @@ final class GapSearch extends MirrorErrand {
     }
 
     @Override
-    void onMirrorFailed(boolean mayRetry) {
-        if (!mayRetry) {
+    void onMirrorFailed(boolean mayRetry, long wastedMicros) {
+        LostTime lost = asked().lost;
+        if (wastedMicros == 0) {
+            lost.forgive();
+        }
+        lost.add(wastedMicros, 0);
+        if (!(mayRetry || passesAFalseRange) || lost.isTooMuch()) {
             asked().nextHeight = GapSources.NOTHING;
         }
+        passesAFalseRange = false;
         proceed();
     }
 

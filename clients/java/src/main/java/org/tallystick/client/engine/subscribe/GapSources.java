@@ -23,7 +23,7 @@ final class GapSources {
         /** How long its last answer took, if that was slow. It then has its turn only after those that may have the same. */
         long slowMicros;
 
-        /** Its batches up to here are genuine, but of no use to this reader. */
+        /** Its batches up to here are of no use to this reader. */
         long uselessUpToHeight;
 
         /** A start at an offset or a time lies no further on than this, as far as this mirror goes. */

@@ -34,6 +34,9 @@ abstract sealed class MirrorErrand permits MirroredBacklog, GapSearch {
     /** The answer rests on a retired key, and no quorum has confirmed the roster. */
     abstract void onUnconfirmed();
 
-    /** @param mayRetry whether the same mirror may well serve it on a new connection */
-    abstract void onMirrorFailed(boolean mayRetry);
+    /**
+     * @param mayRetry whether the same mirror may well serve it on a new connection
+     * @param wastedMicros 0 if the connection had brought its share
+     */
+    abstract void onMirrorFailed(boolean mayRetry, long wastedMicros);
 }

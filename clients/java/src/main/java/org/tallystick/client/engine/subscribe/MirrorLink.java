@@ -24,6 +24,8 @@ import org.tallystick.ledger.wire.ToNode;
 final class MirrorLink implements Network.Receiver {
     static final int MOST_BYTES = ToNode.MAX_MIRRORED_BYTES;
     static final int LEAST_BYTES = 512 * Limits.KIB;
+    /** So much gives all open requests their time anew, since they share one line. */
+    static final int PROGRESS_BYTES = LEAST_BYTES / 2;
     /** For all open requests, with their proofs. It has room for a first and a last range of the largest batches in each. */
     private static final int MOST_HELD_BYTES = 96 * Limits.MIB;
 
@@ -127,9 +129,11 @@ final class MirrorLink implements Network.Receiver {
                             : range.first().height() != next)) {
                 return false;
             }
+            int bytesBefore = newBytes;
             for (Batch batch : range.batches()) {
                 newBytes += batch.height() >= next ? batch.sizeBytes() : 0;
             }
+            onNewBytes(newBytes - bytesBefore);
             chargedBytes += range.first().height() >= next ? range.sizeBytes() : 0;
             heldBytes += range.sizeBytes() + range.certificate().sizeBytes();
             reachedHeight = range.last().height();
@@ -149,6 +153,8 @@ final class MirrorLink implements Network.Receiver {
     private @Nullable Request failedOver;
     private boolean isReady;
     private boolean hasSentARange;
+    private long progressAtMicros;
+    private int bytesSinceProgress;
 
     /** @param onNews is called when there may be something to take, or the link has failed */
     MirrorLink(Scheduler scheduler, TrustedRoster trusted, Route route, MirrorAddress mirror, Runnable onNews) {
@@ -157,6 +163,7 @@ final class MirrorLink implements Network.Receiver {
         this.route = route;
         this.onNews = onNews;
         this.mirror = mirror;
+        progressAtMicros = scheduler.now();
         deadline = scheduler.alarm(this::checkTime);
         deadline.setIn(CONFIRMATION_MICROS);
         connection = route.mirrors().connect(mirror, this);
@@ -207,10 +214,18 @@ final class MirrorLink implements Network.Receiver {
         return failedOver == null ? hasSentARange : !failedOver.errand.equals(errand);
     }
 
+    private void onNewBytes(int bytes) {
+        bytesSinceProgress += bytes;
+        if (bytesSinceProgress >= PROGRESS_BYTES) {
+            bytesSinceProgress = 0;
+            progressAtMicros = scheduler.now();
+        }
+    }
+
     private void checkTime() {
         long dueMicros = requests.values().stream()
                 .filter(request -> !request.hasEnded)
-                .mapToLong(request -> request.askedAtMicros + TIMEOUT_MICROS)
+                .mapToLong(request -> Math.max(request.askedAtMicros, progressAtMicros) + TIMEOUT_MICROS)
                 .min()
                 .orElse(Scheduler.NEVER);
         if (!isReady || dueMicros <= scheduler.now()) {

@@ -1,11 +1,15 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.config.MirrorAddress;
 import org.tallystick.ledger.log.Limits;
@@ -24,6 +28,11 @@ final class MirrorTurns {
     private final Scheduler.DeferredTask step;
     private final Set<MirrorErrand> waiting = new LinkedHashSet<>(0);
     private @Nullable MirrorLink link;
+    private long openedAtMicros;
+
+    /** Of the ranges on this connection that have moved a cursor. */
+    private long takenBytes;
+
     private boolean awaitsQuorum;
 
     MirrorTurns(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, MirrorAddress mirror) {
@@ -70,6 +79,8 @@ final class MirrorTurns {
             askForMore(open);
         } else if (!waiting.isEmpty()) {
             link = new MirrorLink(scheduler, trusted, fetcher.route, mirror, step::request);
+            openedAtMicros = scheduler.now();
+            takenBytes = 0;
         }
     }
 
@@ -88,11 +99,14 @@ final class MirrorTurns {
         }
     }
 
-    private static void take(MirrorLink open, MirrorLink.Request request, CertifiedRange range) {
+    private void take(MirrorLink open, MirrorLink.Request request, CertifiedRange range) {
+        Cursor cursor = request.errand.assignment.cursor;
+        long heightBefore = cursor.height();
         try {
             if (!request.errand.take(range, open.member())) {
                 request.dropTheRest();
             }
+            takenBytes += cursor.height() > heightBefore ? range.sizeBytes() : 0;
         } catch (InvalidProofException e) {
             open.fail(request, "it sent damaged or forged data: " + e.getMessage());
         }
@@ -112,16 +126,19 @@ final class MirrorTurns {
         }
     }
 
-    /** One broken connection, or one damaged partition, says little about the rest. A second failure does. */
+    /** A broken connection, or one damaged partition, says little about the rest. */
     private void onFailed(MirrorLink open) {
-        boolean isFirst = fetcher.route.mirrors().onFailed(mirror, String.valueOf(open.failure()));
+        fetcher.route.mirrors().onFailed(mirror, String.valueOf(open.failure()));
+        long wastedMicros = takenBytes >= MirrorLink.PROGRESS_BYTES
+                ? 0
+                : Math.min(TIMEOUT_MICROS, QUIET_MICROS + scheduler.now() - openedAtMicros);
         var errands = new ArrayList<MirrorErrand>();
         open.requests().forEach(request -> errands.add(request.errand));
         errands.addAll(waiting);
         close();
         for (MirrorErrand errand : errands) {
             if (!errand.isEnded()) {
-                errand.onMirrorFailed(isFirst && open.mightHaveServed(errand));
+                errand.onMirrorFailed(open.mightHaveServed(errand), wastedMicros);
             }
         }
     }

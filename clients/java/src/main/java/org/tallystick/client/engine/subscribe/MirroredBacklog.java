@@ -145,7 +145,7 @@ final class MirroredBacklog extends MirrorErrand {
     }
 
     @Override
-    void onMirrorFailed(boolean mayRetry) {
+    void onMirrorFailed(boolean mayRetry, long wastedMicros) {
         askForMore();
     }
 

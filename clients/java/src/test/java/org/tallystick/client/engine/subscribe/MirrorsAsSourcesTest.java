@@ -8,6 +8,7 @@ import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,7 +40,8 @@ class MirrorsAsSourcesTest {
         boolean isDown;
         long answerMillis;
         int mostRanges = Integer.MAX_VALUE;
-        int breaksAtFetch = -1;
+        long rangeMillis;
+        IntPredicate breaksAtFetch = fetch -> false;
         int fetches;
 
         void copies(int partition, LongPredicate heights) {
@@ -59,13 +61,17 @@ class MirrorsAsSourcesTest {
             return new Network.Connection() {
                 @Override
                 public void send(ToNode message) {
-                    if (fetches++ == breaksAtFetch) {
+                    if (breaksAtFetch.test(fetches++)) {
                         exchange.afterOneHop(() -> receiver.onClosed("the connection broke"));
                         return;
                     }
                     List<ToClient> answers = answer((ToNode.Fetch) message);
-                    exchange.after(
-                            answerMillis, () -> exchange.afterOneHop(() -> answers.forEach(receiver::onMessage)));
+                    for (int i = 0; i < answers.size(); i++) {
+                        ToClient answer = answers.get(i);
+                        exchange.after(
+                                answerMillis + i * rangeMillis,
+                                () -> exchange.afterOneHop(() -> receiver.onMessage(answer)));
+                    }
                 }
 
                 @Override
@@ -363,13 +369,25 @@ class MirrorsAsSourcesTest {
     }
 
     @Test
+    void aRottenRangeInACopyCostsOnlyItsOwnMessages() {
+        writeAndDropThirty();
+        copy.copies(FIRST_ID, height -> true);
+        copy.held.set(14, exchange.log.certify(copy.held.get(14).first(), 0, 0, 4));
+
+        read(Start.beginning());
+
+        assertThat(offsets()).isEqualTo(offsetsIn(0, 14, 15, 40));
+        assertThat(gaps()).containsExactly("14..15");
+    }
+
+    @Test
     void aDamagedPartitionOrABrokenConnectionCostsNoOtherMessages() {
         write(SECOND_ID, 20, "other");
         exchange.trimEverything(SECOND_ID);
         writeAndDropThirty();
         copy.copies(FIRST_ID, height -> true);
         copy.mostRanges = 5;
-        copy.breaksAtFetch = 3;
+        copy.breaksAtFetch = fetch -> fetch == 2 || fetch == 4;
         read(Start.beginning());
         assertThat(offsets()).isEqualTo(offsetsIn(0, 40));
         exchange.runFor(60_000);
@@ -381,6 +399,36 @@ class MirrorsAsSourcesTest {
 
         assertThat(offsets()).isEqualTo(offsetsIn(0, 40));
         assertThat(gaps()).containsExactly("0..20");
+    }
+
+    @Test
+    void theOnlySourceMayLieBehindAThinLine() {
+        for (int i = 0; i < 100; i++) {
+            exchange.write(FIRST_ID, List.of(new byte[100 * Limits.KIB]));
+        }
+        copy.copies(FIRST_ID, height -> true);
+        copy.rangeMillis = 1_000;
+        exchange.trimEverything(FIRST_ID);
+
+        read(Start.beginning());
+        exchange.runFor(110_000);
+
+        assertThat(offsets()).isEqualTo(offsetsIn(0, 100));
+        assertThat(app.mirrorFailures).isEmpty();
+    }
+
+    @Test
+    void aMirrorThatBreaksEveryConnectionAfterOneBatchIsGivenUp() {
+        write(FIRST_ID, 400, "old");
+        exchange.checkpoint(FIRST_ID, 390);
+        copy.copies(FIRST_ID, height -> true);
+        copy.mostRanges = 1;
+        copy.breaksAtFetch = fetch -> fetch % 2 == 1;
+        copy.answerMillis = 3_000;
+
+        subscriber.seek(FIRST, Start.beginning());
+
+        assertThat(exchange.runUntil(() -> offsets().contains(399L))).isLessThan(60_000);
     }
 
     @Test
