@@ -11,7 +11,7 @@
 | Option | Why it lost |
 |---|---|
 | Ask the members for the trim point. | They show a checkpoint only to a topic's readers and publishers, and a mirror needs no rights. |
-| The last uploaded checkpoint's trim point | It was built, and failed its test. A checkpoint with no messages after it waits 288 times `uploadSeconds` for its upload, and a store takes nothing of a topic whose limit is small. |
+| The last uploaded checkpoint's trim point | It was built, and failed its test. A checkpoint with no messages after it waits 288 times `uploadSeconds` for its upload. |
 | The stored trim point | It is written only at the audit. |
 
 **Test.** `MirrorTest#aMirrorOfColdHistoryServesNothingThatHasExpiredBySizeOrByAge`.
