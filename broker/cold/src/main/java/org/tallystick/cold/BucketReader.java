@@ -77,7 +77,8 @@ public final class BucketReader {
      * @param governanceHeight that by which the reader has been judged. No batch that names a later one is shown
      * @param keptSinceMillis no block is shown that has an older batch
      */
-    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, long keptSinceMillis) throws IOException {
+    public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, long keptSinceMillis)
+            throws IOException {
         var frames = new ArrayList<byte[]>();
         long reached = fetch.afterHeight();
         int bytesLeft = Math.min(fetch.softLimitBytes(), ToNode.MAX_MIRRORED_BYTES);
@@ -131,7 +132,8 @@ public final class BucketReader {
     }
 
     /** Times never fall, so the block is unpacked only if the batch before it is that old. Its body begins the bytes. */
-    private static boolean beginsBefore(long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
+    private static boolean beginsBefore(
+            long millis, SegmentDirectory directory, SegmentDirectory.Entry block, byte[] bytes) {
         return block.parent().timeMillis() < millis
                 && directory.uncheckedBatchesOf(block, ByteBuffer.wrap(bytes)).stream()
                         .limit(1)

@@ -39,7 +39,8 @@ public final class ColdSource implements MirrorSource {
     @Override
     public List<byte[]> answer(ToNode.Fetch fetch, int group, long governanceHeight, Retention retention)
             throws IOException {
-        // A store keeps what has expired until the node's next audit, and need not show what a limit by size has dropped.
+        // A store keeps what has expired until the node's next audit, and need not show what a limit by size has
+        // dropped.
         long surelyKeptMillis = retention.bytes() == Retention.UNLIMITED ? retention.millis() : retention.leastMillis();
         return surelyKeptMillis == 0
                 ? List.of()

@@ -222,7 +222,8 @@ class MirrorTest {
                 Wait.until("it served the first batch", () -> holdsARange(answerTo(reader)));
 
                 setRetention(app, files, new Retention(Retention.DEFAULT.millis(), Limits.MIB));
-                Wait.until("it refused what may go by size", () -> answerTo(reader).equals(nothing));
+                Wait.until(
+                        "it refused what may go by size", () -> answerTo(reader).equals(nothing));
                 setRetention(app, files, new Retention(Retention.DEFAULT.millis(), Limits.MIB, 3_600_000));
                 Wait.until("it served what is within the least age", () -> holdsARange(answerTo(reader)));
                 setRetention(app, files, new Retention(1000, Retention.UNLIMITED));

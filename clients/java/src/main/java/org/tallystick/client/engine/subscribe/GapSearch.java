@@ -116,7 +116,8 @@ final class GapSearch extends MirrorErrand {
             if (!e.isOutdated()) {
                 // One rotten range need not cost the rest of a copy.
                 passesAFalseRange = !isProbe;
-                source.uselessUpToHeight = isProbe ? source.uselessUpToHeight : range.last().height();
+                source.uselessUpToHeight =
+                        isProbe ? source.uselessUpToHeight : range.last().height();
                 throw e;
             }
             if (source.uselessUpToHeight == 0) {
