@@ -1,6 +1,6 @@
 # NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5
 
-This is closed, since all thirteen seeds meet the target after [the new turns](../turns-credits-and-first-messages.md) and [the fixed shares](../fixed-shares-for-recovery.md). Which change did it was not found out, and the cause below is still there, so it may return.
+This is open again, as the last section says. It was closed when all thirteen seeds met the target after [the new turns](../turns-credits-and-first-messages.md) and [the fixed shares](../fixed-shares-for-recovery.md). Which change did it was not found out, and the cause below is still there, so it may return.
 
 Before that, [four controls for bare quorums](../slow-lines-and-bare-quorums.md) made every seed meet the target, but lost on real processes and were removed. It is a matter of speed, and breaks none of P1 to P10.
 
@@ -18,3 +18,13 @@ With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so t
 **Later.** Other fixes changed the messages, and seeds 1 to 4 then gave 90, 87, 101 and 87 ms, against limits of 95, 101, 92 and 98. Nothing was done about the cause, so that is chance too.
 
 **Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `StorySeedsTest` plays seeds 2 to 13, in three jobs, and none may miss the p99.
+
+**It has returned.** Opening level 5 changed every batch's hash, and with that the dice. To tell chance from a regression, seeds 2 to 25 ran once on each of two commits.
+
+| Commit | Mean p99 | Range | Seeds that miss the target |
+|---|---|---|---|
+| 0f2f60535 | 100.6 ms | 89 to 125 | 14, 16 and 21 |
+| da2d9efc7 | 100.6 ms | 84 to 125 | 6, 7, 11 and 17 |
+
+So nothing has become slower. About one seed in seven misses on either commit, and twelve seeds all pass about one time in six. The release passed `StorySeedsTest` by that chance.
+The test is unchanged, and its jobs for `spam` fail until the cause above is mended. It is not marked as a known bug, because a marked test fails whenever it passes, and which of the three jobs miss changes with every commit.
