@@ -33,7 +33,7 @@ Only clients that are known to bear it are told that this is not their coordinat
 - An app with `earliest` that seeks to a partition's end once is given that end there at a rebalance, where Kafka would send it to the start.
 - A consumer that is no member, has the group's ID and the member's client ID, and fetches from the end is taken for it, unless the member has looked up the start alone.
 - **KN-21 stays.** By reading, franz-go fetches on a connection that says nothing of its group, and looks up on one that its admin calls share. Its default client ID is the same in every app, so another group's fetch could pass for its own. It is treated as Kafka treats it.
-- The package is about as large as before. The inference is gone, but each partition now has its own proof.
+- The package has grown. The inference is gone, but each partition now has its own proof, and each connection is followed more closely.
 
 ## What a second reading found
 

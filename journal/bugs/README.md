@@ -560,6 +560,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-2401](bug-gw-2401.md) | GW-2401 and GW-2403: a gateway never gave up an app that had no user left |
 | [bug-gw-2402](bug-gw-2402.md) | GW-2402: a gateway kept an app's first profile, and logged plain text under a secret name |
 | [bug-lib-2401](bug-lib-2401.md) | LIB-2401: a Kafka consumer skipped all that was kept after a native reader had started at the beginning |
+| [bug-gw-305](bug-gw-305.md) | GW-305: after a gateway's restart, one refused record stops an idempotent producer for over a minute (open) |
 
 ## Commands, governance and recovery
 
