@@ -908,3 +908,6 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-302](bug-rev-302.md) | REV-302, OUT-303: a checkpoint's time was taken for that of an expired message |
 | [bug-out-302](bug-out-302.md) | OUT-302: a follower skipped messages in silence after a stop |
 | [bug-rev-309](bug-rev-309.md) | REV-309: `find` missed a partition and exited 0 |
+| [bug-ops-2401](bug-ops-2401.md) | OPS-2401: a running node never took up a new secret under a new passphrase |
+| [bug-ops-2407](bug-ops-2407.md) | OPS-2407: the advice of `tally doctor` cut new apps off from encrypted topics |
+| [bug-ops-2404](bug-ops-2404.md) | OPS-2404: `tally status` promised a fault that the group could not bear |

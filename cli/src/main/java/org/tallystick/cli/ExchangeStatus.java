@@ -43,8 +43,9 @@ final class ExchangeStatus {
         if (!health.isCertifying() || withCounters <= health.group().maxFaulty()) {
             return "";
         }
-        long spare = health.answers().stream().filter(health::countsOn).count()
-                - health.group().quorum();
+        Map<Integer, NodeStatus> voters = answersByMember(
+                nodesOf(group).stream().filter(node -> node.status() != null && health.countsOn(node.status())));
+        long spare = Math.max(0, health.linkedAmong(voters) - health.group().quorum());
         int liars = new RosterProgress(roster, nodesOf(group)).liarsBorneBy(group);
         long borne = Math.min(spare, liars);
         return " It bears " + (borne == 0 ? "no further fault" : SafeText.count(borne, "further fault"))
@@ -67,13 +68,17 @@ final class ExchangeStatus {
     }
 
     boolean lacksANeededLink(MemberStatus node) {
+        return healthOf(node.group()).lacksANeededLink(node.member(), answersByMember(nodesOf(node.group()).stream()));
+    }
+
+    static Map<Integer, NodeStatus> answersByMember(Stream<MemberStatus> ofOneGroup) {
         var byMember = new HashMap<Integer, NodeStatus>();
-        for (MemberStatus other : nodesOf(node.group())) {
-            if (other.status() != null) {
-                byMember.put(other.member(), other.status());
+        ofOneGroup.forEach(node -> {
+            if (node.status() != null) {
+                byMember.put(node.member(), node.status());
             }
-        }
-        return healthOf(node.group()).lacksANeededLink(node.member(), byMember);
+        });
+        return byMember;
     }
 
     /** By its own word, or by that of more than f others. */

@@ -248,8 +248,16 @@ final class KeysCommand {
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
-        NodeSecrets.of(roster.exchange(), keyring.authorities(authority, roster, member), keyring.trusted())
-                .write(NewFiles.require(out), encrypts ? Passphrase.toProtect(out) : null);
+        var secrets =
+                NodeSecrets.of(roster.exchange(), keyring.authorities(authority, roster, member), keyring.trusted());
+        String name = roster.memberName(member);
+        if (secrets.lacksASecretOf(name, roster)) {
+            throw new CommandException(
+                    "Nothing was written, because your nodes could then not open the topic keys from before your authority key changed."
+                            + " Pass each authority key that your member had before with --earlier-authority. If one is lost, pass --trust-authority "
+                            + name + "=" + authority.verifyingKey() + ".");
+        }
+        secrets.write(NewFiles.require(out), encrypts ? Passphrase.toProtect(out) : null);
         System.out.println("Wrote " + out + ". Put it beside the key file of each node of " + roster.memberName(member)
                 + ", as " + NodeSecrets.FILE_NAME + ", and keep no other copy. The nodes need no restart.");
     }

@@ -1,9 +1,12 @@
 package org.tallystick.cli;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -24,6 +27,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
             "Its own log says whether it could vote, and the members' logs why they do not reach it. Nodes of an earlier release do not try.";
 
     private static final int ROUNDS = 4;
+    private static final Duration LINK_PATIENCE = Duration.ofSeconds(1);
 
     static RosterProgress ask(TallyClient client) {
         // The governance log names the added groups.
@@ -53,7 +57,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
 
     /**
      * Throws what the check throws. A round of questions is short, and with f members away it takes every other answer. So a refusal
-     * that may rest on a missing one stands only after several rounds.
+     * that may rest on a missing one, or on a link that is silent for a moment, stands only after several rounds.
      */
     static void require(Supplier<RosterProgress> round, Consumer<RosterProgress> check) {
         for (int asked = 1; ; asked++) {
@@ -67,11 +71,18 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                         .map(MemberStatus::member)
                         .distinct()
                         .toList();
-                if (silent.isEmpty()) {
+                boolean hasADeadLink = progress.hasADeadLink();
+                if (silent.isEmpty() && !hasADeadLink) {
                     throw refusal;
                 } else if (asked == ROUNDS) {
-                    throw new CommandException(refusal.getMessage() + " No answer came from nodes of "
-                            + SafeText.memberNames(progress.roster, silent) + ".");
+                    throw new CommandException(refusal.getMessage()
+                            + (hasADeadLink ? " Some nodes do not reach each other." : "")
+                            + (silent.isEmpty()
+                                    ? ""
+                                    : " No answer came from nodes of " + SafeText.memberNames(progress.roster, silent)
+                                            + "."));
+                } else if (hasADeadLink) {
+                    LockSupport.parkNanos(LINK_PATIENCE.toNanos());
                 }
             }
         }
@@ -127,15 +138,23 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         return nodes.stream().filter(node -> node.group() == group);
     }
 
-    /** Those that can vote, have nothing left of the last change, and keep their seats in that generation. */
+    /** Those that can vote, have nothing left of the last change, keep their seats in that generation, and all reach each other. */
     long votersIn(int group, Generation next) {
         var health = new GroupHealth(
                 roster.group(group), ExchangeStatus.answersOf(nodesOf(group).toList()));
-        return nodesOf(group)
+        return health.linkedAmong(ExchangeStatus.answersByMember(nodesOf(group)
                 .filter(node -> next.hasSeat(node.member()))
                 .filter(node -> node.status() != null && health.countsOn(node.status()))
-                .filter(node -> counter(node, "recovery.awaited") <= 0 && (roster.epoch() == 0 || isDone(node)))
-                .count();
+                .filter(node -> counter(node, "recovery.awaited") <= 0 && (roster.epoch() == 0 || isDone(node)))));
+    }
+
+    /** Between nodes that have both answered. */
+    private boolean hasADeadLink() {
+        return IntStream.range(0, roster.groups().size()).anyMatch(group -> {
+            Map<Integer, NodeStatus> answers = ExchangeStatus.answersByMember(nodesOf(group));
+            return new GroupHealth(roster.group(group), List.copyOf(answers.values())).linkedAmong(answers)
+                    < answers.size();
+        });
     }
 
     /** It may not be able to vote. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -99,6 +100,31 @@ class ResizeChecksTest {
         assertThat(borne(9, 0, 9)).isEqualTo(" It bears 2 further faults.");
         // A silent founder may still be one of four, and would make up their quorum with two liars.
         assertThat(borne(9, 1, 0)).startsWith(" It bears 1 further fault");
+    }
+
+    @Test
+    void aDeadLinkBetweenTwoVotersCountsAsAFault() {
+        RosterProgress four = withADeadLink(progress(4, 0, 0, Map.of()));
+        RosterProgress seven = withADeadLink(progress(7, 0, 0, Map.of()));
+
+        assertThat(new ExchangeStatus(four.roster(), four.nodes()).faultsBorneBy(0))
+                .isEqualTo(" It bears no further fault.");
+        assertThat(new ExchangeStatus(seven.roster(), seven.nodes()).faultsBorneBy(0))
+                .isEqualTo(" It bears 1 further fault.");
+        assertThatThrownBy(() -> new ResizeChecks(four, newSeat(4), Collections.nCopies(4, GIB)).beforeEnacting(false))
+                .hasMessageContaining("5 members need 4 votes, and only 3");
+    }
+
+    /** The first member does not hear the second. */
+    private static RosterProgress withADeadLink(RosterProgress well) {
+        var nodes = new ArrayList<>(well.nodes());
+        NodeStatus first = requireNonNull(nodes.getFirst().status());
+        List<Boolean> alive =
+                IntStream.range(0, nodes.size()).mapToObj(other -> other != 1).toList();
+        var deaf = new NodeStatus(
+                Standing.CURRENT, 1, 0, 0, nodes.size() - 1, 0, 0, 0, 99, alive, List.of(), first.counters(), Map.of());
+        nodes.set(0, new MemberStatus(0, 0, "member-0", deaf));
+        return new RosterProgress(well.roster(), nodes);
     }
 
     @Test

@@ -235,7 +235,13 @@ public final class Node implements AutoCloseable {
                 config.clientListen(),
                 platform.clientLoops.describe());
         if (config.httpListen() != null) {
-            var routes = new Monitoring(seat, rosterStore.latest(), healthSampler, meters, serving::counters)
+            var routes = new Monitoring(
+                            seat,
+                            rosterStore.latest(),
+                            healthSampler,
+                            meters,
+                            serving::counters,
+                            config.secrets()::isRefused)
                     .addTo(new HttpRoutes());
             routes.getLocally("/stages", uri -> Console.stages(node.stageTimes(), uri));
             if (config.console() != ConsoleAccess.OFF) {

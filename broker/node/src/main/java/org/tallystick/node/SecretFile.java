@@ -1,6 +1,8 @@
 package org.tallystick.node;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,14 +22,27 @@ import org.tallystick.config.Passphrase;
 public final class SecretFile implements Supplier<NodeSecrets> {
     private static final Logger LOG = LoggerFactory.getLogger(SecretFile.class);
 
+    /** Opening it can take a second, so the same bytes are tried with the same passphrase only once. */
+    private record Attempt(ByteBuffer bytes, CharBuffer namedPassphrase) {}
+
     private final Path file;
-    private byte @Nullable [] lastRead;
+    private final Supplier<char[]> namedPassphrase;
+    private final Supplier<char[]> anyPassphrase;
+    private byte @Nullable [] opened;
+    private volatile @Nullable Attempt failed;
     private String lastProblem = "";
     private char @Nullable [] passphrase;
     private NodeSecrets secrets = NodeSecrets.NONE;
 
     SecretFile(Path file) {
+        this(file, Passphrase::inTheNamedFile, () -> Passphrase.toOpen(file));
+    }
+
+    /** @param anyPassphrase may ask on the terminal */
+    SecretFile(Path file, Supplier<char[]> namedPassphrase, Supplier<char[]> anyPassphrase) {
         this.file = file;
+        this.namedPassphrase = namedPassphrase;
+        this.anyPassphrase = anyPassphrase;
     }
 
     /** Call it at the start, while an operator may be there to type its passphrase. */
@@ -43,18 +58,26 @@ public final class SecretFile implements Supplier<NodeSecrets> {
         return secrets;
     }
 
+    /** True if the file as it is now has been tried in vain. It waits for no request. */
+    boolean isRefused() {
+        try {
+            return failed != null && attemptAt(Files.readAllBytes(file)).equals(failed);
+        } catch (IOException missing) {
+            return false;
+        }
+    }
+
+    private Attempt attemptAt(byte[] bytes) {
+        return new Attempt(ByteBuffer.wrap(bytes), CharBuffer.wrap(namedPassphrase.get()));
+    }
+
     private void refresh() {
         try {
             byte[] bytes = Files.readAllBytes(KeyFile.requirePrivate(file));
-            if (!Arrays.equals(bytes, lastRead)) {
-                // Opening it can take a second, so a wrong passphrase is tried only once.
-                lastRead = bytes;
-                secrets = NodeSecrets.read(file, this::passphrase);
-                lastProblem = "";
-                LOG.info("This node hands out the keys of encrypted topics, with the secret in {}.", file);
+            if (!Arrays.equals(bytes, opened) && !attemptAt(bytes).equals(failed)) {
+                take(bytes);
             }
         } catch (IOException | ConfigException e) {
-            passphrase = null;
             String problem = e instanceof ConfigException ? String.valueOf(e.getMessage()) : e + ".";
             if (!problem.equals(lastProblem)) {
                 LOG.warn(
@@ -67,10 +90,34 @@ public final class SecretFile implements Supplier<NodeSecrets> {
         }
     }
 
-    private char[] passphrase() {
-        if (passphrase == null) {
-            passphrase = Passphrase.toOpen(file);
+    private void take(byte[] bytes) {
+        Attempt attempt = attemptAt(bytes);
+        try {
+            secrets = open();
+        } catch (ConfigException e) {
+            failed = attempt;
+            throw e;
         }
-        return passphrase;
+        opened = bytes;
+        failed = null;
+        lastProblem = "";
+        LOG.info("This node hands out the keys of encrypted topics, with the secret in {}.", file);
+    }
+
+    /** A new file mostly has the passphrase of the last. */
+    private NodeSecrets open() {
+        char[] last = passphrase;
+        if (last != null) {
+            try {
+                return NodeSecrets.read(file, () -> last);
+            } catch (ConfigException perhapsAnother) {
+                passphrase = null;
+            }
+        }
+        return NodeSecrets.read(file, () -> {
+            char[] next = anyPassphrase.get();
+            passphrase = next;
+            return next;
+        });
     }
 }

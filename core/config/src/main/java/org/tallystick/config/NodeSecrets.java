@@ -12,6 +12,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * What a member's nodes need in order to hand apps the keys of encrypted topics. All of them can use the same file.
@@ -40,6 +41,20 @@ public record NodeSecrets(List<VerifyingKey> authorities, List<MemberSecret> sec
                 authorities.stream().map(SigningKey::verifyingKey).toList(),
                 authorities.stream().map(key -> MemberSecret.of(exchange, key)).toList(),
                 trustedAuthorities);
+    }
+
+    /** True if it lacks the secret of one of the member's authority keys. Those before a key that it trusts outright may be lost, and do not count. */
+    public boolean lacksASecretOf(String member, Roster roster) {
+        List<VerifyingKey> oldestFirst = roster.seatHistory().authoritiesOf(member);
+        for (int i = oldestFirst.size() - 1; i >= 0; i--) {
+            VerifyingKey key = oldestFirst.get(i);
+            if (!authorities.contains(key)) {
+                return true;
+            } else if (trustedAuthorities.contains(new Member(member, key))) {
+                break;
+            }
+        }
+        return false;
     }
 
     public static Path fileBeside(Path nodeKeyFile) {

@@ -18,6 +18,16 @@ public final class Passphrase {
         return obtain(keyFile, FILE_VARIABLE, false);
     }
 
+    /** What that file holds now. Empty if there is none, or it cannot be read. It never asks. */
+    public static char[] inTheNamedFile() {
+        String named = System.getenv(FILE_VARIABLE);
+        try {
+            return named == null || named.isEmpty() ? new char[0] : readFrom(Path.of(named));
+        } catch (ConfigException leftToWhoeverNeedsIt) {
+            return new char[0];
+        }
+    }
+
     /** Like that of an existing file, but a typed one is asked for twice. */
     public static char[] toProtect(Path keyFile) {
         return obtain(keyFile, FILE_VARIABLE, true);

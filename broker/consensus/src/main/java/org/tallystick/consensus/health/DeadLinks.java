@@ -42,6 +42,15 @@ public final class DeadLinks {
                 .allMatch(stopped -> leaveAQuorum(voters & ~(1L << stopped), quorum));
     }
 
+    /** The most of these voters that all reach each other, or {@code least} - 1 if that is fewer than {@code least}. */
+    public int mostLinked(long voters, int least) {
+        int most = least - 1;
+        while (leaveAQuorum(voters, most + 1)) {
+            most++;
+        }
+        return most;
+    }
+
     /** One end of each dead link must be left out, so this tries at most two to the power of f sets. */
     private boolean leaveAQuorum(long voters, int quorum) {
         if (Long.bitCount(voters) < quorum) {

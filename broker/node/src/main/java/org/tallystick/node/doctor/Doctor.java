@@ -92,7 +92,11 @@ public final class Doctor {
         findings.addAll(PortChecks.ofPeers(config.seat()));
         findings.add(ClockChecks.ofKernel());
         findings.addAll(members.findings());
-        SecretCheck.run(config, members.needsSecret()).ifPresent(findings::add);
+        SecretCheck.run(
+                        config,
+                        members.needsSecret(),
+                        running.filter(RunningNode::refusesItsSecret).isPresent())
+                .ifPresent(findings::add);
         if (group == groups.getFirst()) {
             findings.addAll(DiskChecks.run(config.dataFolder(), groups.size()));
         }

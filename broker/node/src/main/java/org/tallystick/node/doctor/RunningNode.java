@@ -27,7 +27,8 @@ record RunningNode(
         String obstacle,
         long openFileLimit,
         String cold,
-        long replicaPercent) {
+        long replicaPercent,
+        boolean refusesItsSecret) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -48,7 +49,8 @@ record RunningNode(
                     answer.path("obstacle").asText(""),
                     answer.path("openFileLimit").asLong(),
                     answer.path("cold").asText(),
-                    answer.path("replicaPercent").asLong());
+                    answer.path("replicaPercent").asLong(),
+                    answer.path("refusesItsSecret").asBoolean());
             return isThisNode ? Optional.of(node) : Optional.empty();
         } catch (IOException | IllegalArgumentException noAnswer) {
             return Optional.empty();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.health.DeadLinks;
 import org.tallystick.ledger.roster.Group;
@@ -74,20 +75,37 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
      * @param byMember the answers
      */
     public boolean lacksANeededLink(int member, Map<Integer, NodeStatus> byMember) {
-        long[] unheard = new long[group.size()];
-        long voters = 0;
-        for (Map.Entry<Integer, NodeStatus> answer : byMember.entrySet()) {
-            List<Boolean> alive = answer.getValue().alive();
-            voters |= countsOn(answer.getValue()) ? 1L << answer.getKey() : 0;
-            unheard[answer.getKey()] = IntStream.range(0, Math.min(group.size(), alive.size()))
-                    .filter(other -> !alive.get(other))
-                    .mapToLong(other -> 1L << other)
-                    .sum();
-        }
-        var dead = new DeadLinks(group.size(), other -> unheard[other]);
+        long voters = seatsOf(byMember.entrySet().stream()
+                .filter(each -> countsOn(each.getValue()))
+                .map(Map.Entry::getKey));
+        DeadLinks dead = deadLinksIn(byMember);
         return (voters >> member & 1) != 0
                 && dead.touch(member, voters)
                 && !dead.leaveOneToSpare(voters, group.quorum());
+    }
+
+    /**
+     * How many of these members all reach each other. It looks for no fewer than a quorum less two, which is too few for any change.
+     *
+     * @param byMember their answers
+     */
+    public int linkedAmong(Map<Integer, NodeStatus> byMember) {
+        int linked = deadLinksIn(byMember).mostLinked(seatsOf(byMember.keySet().stream()), group.quorum() - 1);
+        return Math.min(linked, byMember.size());
+    }
+
+    private static long seatsOf(Stream<Integer> members) {
+        return members.mapToLong(member -> 1L << member).sum();
+    }
+
+    private DeadLinks deadLinksIn(Map<Integer, NodeStatus> byMember) {
+        return new DeadLinks(group.size(), member -> {
+            NodeStatus answer = byMember.get(member);
+            List<Boolean> alive = answer == null ? List.of() : answer.alive();
+            return seatsOf(IntStream.range(0, Math.min(group.size(), alive.size()))
+                    .filter(other -> !alive.get(other))
+                    .boxed());
+        });
     }
 
     /** The verdict, and what it rests on. */

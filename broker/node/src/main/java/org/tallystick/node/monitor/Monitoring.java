@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Roster;
@@ -24,6 +25,7 @@ public final class Monitoring {
     private final HealthSampler healthSampler;
     private final PrometheusMeterRegistry meters;
     private final Supplier<Map<String, Long>> servingCounters;
+    private final BooleanSupplier refusesItsSecret;
 
     /** Made at the first scrape, so that a starting node does not wait for the JVM's own meters. */
     private @Nullable Metrics metrics;
@@ -33,7 +35,9 @@ public final class Monitoring {
             Supplier<Roster> latestRoster,
             HealthSampler healthSampler,
             PrometheusMeterRegistry meters,
-            Supplier<Map<String, Long>> servingCounters) {
+            Supplier<Map<String, Long>> servingCounters,
+            BooleanSupplier refusesItsSecret) {
+        this.refusesItsSecret = refusesItsSecret;
         this.seat = seat;
         this.latestRoster = latestRoster;
         this.healthSampler = healthSampler;
@@ -69,6 +73,7 @@ public final class Monitoring {
                 .put("member", seat.roster().memberName(seat.member()))
                 .put("group", seat.groupId())
                 .put("cold", coldState())
+                .put("refusesItsSecret", refusesItsSecret.getAsBoolean())
                 .put(
                         "replicaPercent",
                         Math.round(meters.get(ReplicaLoad.PERCENT).gauge().value()))

@@ -53,11 +53,11 @@ class DoctorTest {
 
     @Test
     void aNodeThatSaysThatItIsStuckIsAProblem() {
-        assertThat(new RunningNode(false, false, false, "A write has waited.", "", 0, "ok", 0)
+        assertThat(new RunningNode(false, false, false, "A write has waited.", "", 0, "ok", 0, false)
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
-        assertThat(new RunningNode(false, true, false, "It is catching up.", "", 0, "ok", 0)
+        assertThat(new RunningNode(false, true, false, "It is catching up.", "", 0, "ok", 0, false)
                         .finding()
                         .verdict())
                 .isEqualTo(WARNING);
@@ -65,7 +65,7 @@ class DoctorTest {
 
     @Test
     void soIsOneWithoutAQuorum() {
-        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", "", 0, "ok", 0)
+        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", "", 0, "ok", 0, false)
                         .finding()
                         .verdict())
                 .isEqualTo(PROBLEM);
@@ -74,13 +74,13 @@ class DoctorTest {
     /** OUT-16. */
     @Test
     void aStoreThatWorksFromHereIsNotWellUnlessItWorksForTheRunningNode() {
-        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 0).doubtAboutItsStore())
+        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 0, false).doubtAboutItsStore())
                 .isEmpty();
-        assertThat(new RunningNode(true, true, false, "", "", 0, "failing", 0)
+        assertThat(new RunningNode(true, true, false, "", "", 0, "failing", 0, false)
                         .doubtAboutItsStore()
                         .map(Finding::verdict))
                 .contains(PROBLEM);
-        assertThat(new RunningNode(true, true, false, "", "", 0, "off", 0)
+        assertThat(new RunningNode(true, true, false, "", "", 0, "off", 0, false)
                         .doubtAboutItsStore()
                         .map(Finding::verdict))
                 .contains(WARNING);
@@ -96,9 +96,9 @@ class DoctorTest {
 
     @Test
     void aReplicaThatIsNearlyFullGetsAWarning() {
-        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 59).load())
+        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 59, false).load())
                 .isEmpty();
-        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 60)
+        assertThat(new RunningNode(true, true, false, "", "", 0, "ok", 60, false)
                         .load()
                         .orElseThrow()
                         .advice())
