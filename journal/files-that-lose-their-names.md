@@ -23,7 +23,7 @@ Our first design only stopped. But a copy takes time, and a busy node syncs and 
 
 The mark had a number to spare, but level 2 wrote a date there. So the frame has a line of its own, which the previous release passes over.
 
-**What remains.** The mark follows the journal every 2 s, and once more when the node finds a name lost. If the node is killed between the rename and its next look, the frames since the last mark can be missing unnoticed. That is the same window as for a snapshot of a running node, and there only peers can tell.
+**What remains.** The mark follows the journal every 2 s, and once more when the node finds a name lost. If the node is killed between the rename and its next look, the frames since the last mark can be missing unnoticed. That is the same window as for a snapshot of a running node, and there only peers can tell. [KN-51](bugs/bug-kn-51.md) has since closed it for a kill.
 
 ## The cost
 

@@ -911,3 +911,4 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-2401](bug-ops-2401.md) | OPS-2401: a running node never took up a new secret under a new passphrase |
 | [bug-ops-2407](bug-ops-2407.md) | OPS-2407: the advice of `tally doctor` cut new apps off from encrypted topics |
 | [bug-ops-2404](bug-ops-2404.md) | OPS-2404: `tally status` promised a fault that the group could not bear |
+| [bug-kn-51](bug-kn-51.md) | KN-51: a node that was killed just after its journal was replaced forgot votes unnoticed |

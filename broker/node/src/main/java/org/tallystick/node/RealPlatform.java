@@ -203,6 +203,7 @@ final class RealPlatform implements Platform {
     public RecoveredState stateToStartFrom(RecoveredState stored) {
         new ReportMark(config).requireKnownTo(stored.recovery());
         RecoveredState state = mark.settle(store, stored);
+        parts.add(mark.followEachSync(store), RollbackMark.Following::close);
         parts.add(mark, RollbackMark::advance);
         parts.add(new TaskScheduler("mark", 1, onFailure), TaskScheduler::close).every(RollbackMark.PERIOD, () -> {
             mark.advance();

@@ -1,6 +1,8 @@
 package org.tallystick.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,7 +36,7 @@ import org.tallystick.storage.device.StorageException;
  * before that counts as restored too.
  */
 public final class RollbackMark {
-    /** A snapshot of a running node goes unnoticed only if the node ran for less than this afterwards. */
+    /** A snapshot of a running node goes unnoticed only if the machine lost its power within this time afterwards. */
     static final Duration PERIOD = Duration.ofSeconds(2);
 
     static final String SUFFIX = ".count";
@@ -46,6 +48,10 @@ public final class RollbackMark {
     private static final Pattern JOURNAL_LINE = Pattern.compile("\ntallystick-journal-1 ([0-9]{18}) ([0-9]{18})\n");
 
     private static final String INSIDE = "count";
+    private static final int DIGITS = 18;
+
+    /** The frame's number ends the text, but for a line break. */
+    private static final int FRAME_POSITION = textOf(0, 0).length() - DIGITS - 1;
 
     private final Path folder;
     private final Path inside;
@@ -151,6 +157,39 @@ public final class RollbackMark {
             return state;
         } catch (IOException e) {
             throw StorageException.cannotUse(folder.toString(), e);
+        }
+    }
+
+    record Following(FileChannel file) implements AutoCloseable {
+        @Override
+        public void close() {
+            try {
+                file.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /**
+     * From now until the result is closed, each sync of the journal also writes its frame into the mark. That is not synced, but outlasts a
+     * kill. So no vote leaves before the mark shows a journal without it to be an old one (P1). Call it after {@link #settle}.
+     */
+    Following followEachSync(Store settled) {
+        try {
+            FileChannel file = FileChannel.open(outside, StandardOpenOption.WRITE);
+            settled.afterEachSync(() -> {
+                String digits = Long.toString(settled.lastFrame());
+                byte[] padded = ("0".repeat(DIGITS - digits.length()) + digits).getBytes(StandardCharsets.ISO_8859_1);
+                try {
+                    var _ = file.write(ByteBuffer.wrap(padded), FRAME_POSITION);
+                } catch (IOException toldByTheNextAdvance) {
+                    // The mark is then as far behind as after a power cut.
+                }
+            });
+            return new Following(file);
+        } catch (IOException e) {
+            throw StorageException.cannotUse(outside.toString(), e);
         }
     }
 

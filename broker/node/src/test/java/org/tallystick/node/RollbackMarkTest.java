@@ -187,6 +187,30 @@ class RollbackMarkTest {
         assertThat(startsWithAmnesia()).isEqualTo(!isWhole);
     }
 
+    /** KN-51. Nothing advances the mark here, as in a node that is killed before it next looks at its files. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyFromJustBeforeAKillCountsAsRestoredUnlessItHasTheLastVote(boolean isWhole) throws IOException {
+        startsWithAmnesia();
+        var running = new RollbackMark(config, warnings::add);
+        Path copy;
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            List<JournalRecord> vote =
+                    List.of(running.settle(store, store.recovered()).recovery());
+            try (var _ = running.followEachSync(store)) {
+                store.appendAndSync(vote);
+                copy = copyOf(config.dataFolder());
+                if (!isWhole) {
+                    store.appendAndSync(vote);
+                }
+            }
+        }
+
+        putInPlace(copy, config.dataFolder());
+
+        assertThat(startsWithAmnesia()).isEqualTo(!isWhole);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"journal-", "lock"})
     void anIdleNodeStopsOnceAFileThatItHoldsOpenHasBeenReplaced(String file) throws Exception {

@@ -80,6 +80,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final FolderStamp stamp;
     private final JournalWriter journalWriter;
     private @Nullable RecoveredState recovered;
+    private volatile Runnable onSynced = () -> {};
     private boolean isClosed;
     private int stampedLevel = FormatLevel.LOWEST_RUN;
 
@@ -168,6 +169,7 @@ public final class Store implements Journal, History, AutoCloseable {
             raiseStampFor(records);
             return storeState.append(records);
         });
+        onSynced.run();
         backgroundWork.onAppended(frame);
         writeFailure.throwIfAny();
     }
@@ -195,6 +197,11 @@ public final class Store implements Journal, History, AutoCloseable {
      */
     public long lastFrame() {
         return journalWriter.lastSequence();
+    }
+
+    /** It runs on the appending thread, once {@link #lastFrame} has risen, and before anything can rest on that frame. It must not block. */
+    public void afterEachSync(Runnable task) {
+        onSynced = task;
     }
 
     /** For a host on real files, now and then, since an idle store syncs nothing. See {@link Disk#checkOpenFiles}. */
