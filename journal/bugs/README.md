@@ -912,3 +912,4 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-2407](bug-ops-2407.md) | OPS-2407: the advice of `tally doctor` cut new apps off from encrypted topics |
 | [bug-ops-2404](bug-ops-2404.md) | OPS-2404: `tally status` promised a fault that the group could not bear |
 | [bug-kn-51](bug-kn-51.md) | KN-51: a node that was killed just after its journal was replaced forgot votes unnoticed |
+| [bug-ops-2501](bug-ops-2501.md) | OPS-2501: `sign` passed over a supply that was cut short on its way |

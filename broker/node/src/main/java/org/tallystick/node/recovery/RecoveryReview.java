@@ -52,6 +52,9 @@ public final class RecoveryReview {
 
     private final Set<Integer> damaged = new TreeSet<>();
 
+    /** The other members with a supply. Nothing shows what that has lost on its way, since no report need claim it (P1). */
+    private final Set<Integer> unsound = new TreeSet<>();
+
     /** The reports that may be from empty folders, by member, until a supply is found that was made for them. */
     private final Map<Integer, Digest> owingASupply = new TreeMap<>();
 
@@ -151,6 +154,12 @@ public final class RecoveryReview {
             List<Digest> hashes = plan().reporters().stream()
                     .map(RecoveryPlan.Reporter::report)
                     .toList();
+            unsound.stream()
+                    .filter(member -> !owingASupply.containsKey(member))
+                    .forEach(member -> shortcomings.putIfAbsent(
+                            member,
+                            "has a supply that is cut short, damaged or not for this recovery"
+                                    + badSupplies.getOrDefault(member, "")));
             unreported.forEach((member, facts) -> judge(member, facts, hashes));
         }
         receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));
@@ -261,6 +270,8 @@ public final class RecoveryReview {
                     damaged.add(member);
                     badSupplies.put(member, " (its history is damaged)");
                 }
+            } else if (planner.hasReportOf(member)) {
+                unsound.add(member);
             }
         }
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -145,6 +146,29 @@ class FoldersHandedInTest {
         exchange.supply(3, 0, old);
 
         assertThatAnEmptyNodeGets(Leaf.of(0, log.getLast()));
+    }
+
+    /** OPS-2501. */
+    @Test
+    void aSupplyThatIsCutShortOnItsWayIsAProblemOfItsMember() throws IOException {
+        exchange.certify(3, 0, log);
+        Path backup = exchange.moveAway(3, 0);
+        for (int member : List.of(2, 3)) {
+            exchange.certify(member, 0, log.subList(0, 2));
+        }
+        exchange.reportAll(0);
+        exchange.supply(3, 0, backup);
+        Path file = exchange.recoveryOf(3, 0, 0).batchesFile();
+        byte[] whole = Files.readAllBytes(file);
+        int firstLine = RecoveryFolder.Kind.BATCHES.firstLine().length;
+
+        for (int length : List.of(0, firstLine, whole.length / 2, whole.length - 1)) {
+            Files.write(file, Arrays.copyOf(whole, length));
+            assertThat(exchange.review(0).shortcomings()).containsOnlyKeys(3);
+        }
+
+        Files.write(file, whole);
+        assertThat(exchange.review(0).shortcomings()).isEmpty();
     }
 
     @Test
