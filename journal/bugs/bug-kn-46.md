@@ -17,3 +17,4 @@
 **Test.** `UpgradeFromLevelOneTest#afterARecoveryFromBackupsOfLevelThreeKafkasOffsetsJump`. `LevelThreeSamplesTest#aKafkaGroupFromAfterALossGoesOnAcrossTheJumpAtTheUpgrade` has a real consumer on an exchange that has recovered at level 3. Its first new record used to have the bare offset 15, and now has the mark.
 
 **Cost.** An exchange that is still at level 3 upgrades with one stop, and level 4's rules come without a vote. Libraries and gateways of 073fec630 are refused. A recovery from backups of level 3 needs a quorum of nodes of this release.
+A tester upgraded such an exchange of 0f2f60535 node by node in spite of the guide (OPS-2502). Publishing halted at two of four, with nothing in the logs or the status that named the cause, and went on at three. Nothing was lost, and nobody was blamed. The guide now says so, and the nodes still do not.

@@ -12,6 +12,8 @@
 |---|---|
 | Ask every member for a supply | It would also notice a file that is missing altogether. But it adds a round to every recovery, and the guide already has each member supply. |
 
+The same reading found that `--from` passed over a folder that had been set aside within the one that it names. That is read now (`#aFolderThatWasSetAsideWithinABackupIsReadToo`).
+
 **Test.** `FoldersHandedInTest#aSupplyThatIsCutShortOnItsWayIsAProblemOfItsMember`.
 
 **Cost.** A liar can make the others name it with a bad supply, as it can with a bad report.

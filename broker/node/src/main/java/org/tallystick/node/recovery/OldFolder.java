@@ -59,9 +59,33 @@ public record OldFolder(Path path, int number) {
         return new OldFolder(old, number);
     }
 
-    /** Those that were set aside, and then these. A backup of several groups may lack this one. */
+    /** Those that were set aside, and then these. A backup of several groups may lack this one, or hold folders of it that were set aside. */
     static List<OldFolder> allOf(NodeConfig config, List<Path> backups, Consumer<String> notes) throws IOException {
         Path data = dataFolderOf(config);
+        var found = new ArrayList<>(setAsideFrom(data));
+        for (Path backup : backups) {
+            Path ofTheGroup = backup.resolve("group-" + config.seat().groupId());
+            Path own = Files.isDirectory(ofTheGroup) ? ofTheGroup : backup;
+            List<OldFolder> within = setAsideFrom(ofTheGroup);
+            within.stream().filter(old -> !found.contains(old)).forEach(found::add);
+            if (own.equals(backup) && hasGroups(backup) && !Files.exists(backup.resolve(FolderStamp.FILE))) {
+                if (within.isEmpty()) {
+                    notes.accept(backup + " has no folder of group " + config.seat().groupId() + ".");
+                }
+                continue;
+            } else if (!Files.exists(own.resolve(FolderStamp.FILE))) {
+                throw new ConfigException("Nothing was done, because " + own + " is not a node's data folder.");
+            }
+            Path real = own.toRealPath();
+            found.removeIf(old -> old.path.equals(real));
+            if (!Files.exists(data) || !Files.isSameFile(real, data)) {
+                found.add(new OldFolder(real, Integer.MAX_VALUE));
+            }
+        }
+        return found;
+    }
+
+    private static List<OldFolder> setAsideFrom(Path data) throws IOException {
         var name = Pattern.compile(Pattern.quote(data.getFileName() + INFIX) + "([0-9]{1,4})(-[0-9]+)?");
         var found = new ArrayList<OldFolder>();
         if (Files.isDirectory(data.resolveSibling("."))) {
@@ -72,21 +96,6 @@ public record OldFolder(Path path, int number) {
                         found.add(new OldFolder(sibling.toRealPath(), Integer.parseInt(matcher.group(1))));
                     }
                 }
-            }
-        }
-        for (Path backup : backups) {
-            Path ofTheGroup = backup.resolve("group-" + config.seat().groupId());
-            Path own = Files.isDirectory(ofTheGroup) ? ofTheGroup : backup;
-            if (own.equals(backup) && hasGroups(backup) && !Files.exists(backup.resolve(FolderStamp.FILE))) {
-                notes.accept(backup + " has no folder of group " + config.seat().groupId() + ".");
-                continue;
-            } else if (!Files.exists(own.resolve(FolderStamp.FILE))) {
-                throw new ConfigException("Nothing was done, because " + own + " is not a node's data folder.");
-            }
-            Path real = own.toRealPath();
-            found.removeIf(old -> old.path.equals(real));
-            if (!Files.exists(data) || !Files.isSameFile(real, data)) {
-                found.add(new OldFolder(real, Integer.MAX_VALUE));
             }
         }
         return found;

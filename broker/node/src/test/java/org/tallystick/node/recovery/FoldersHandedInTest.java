@@ -379,6 +379,18 @@ class FoldersHandedInTest {
     }
 
     @Test
+    void aFolderThatWasSetAsideWithinABackupIsReadToo() throws IOException {
+        exchange.certify(3, 0, log);
+        Path backup = Files.createDirectory(root.resolve("backup"));
+        Files.move(exchange.moveAway(3, 0), backup.resolve("group-0.before-recovery-1"));
+        exchange.reportAll(0);
+
+        exchange.supply(3, 0, backup);
+
+        assertThatAnEmptyNodeGets(Leaf.of(0, log.getLast()));
+    }
+
+    @Test
     void aBackupOfSeveralGroupsMayLackOne() throws IOException {
         exchange.certify(3, 0, log);
         Path backup = Files.createDirectory(root.resolve("backup"));
