@@ -6,7 +6,7 @@
 
 **Cause.** What was wrong with a supply was shown only where a report claimed more than the plan kept, or owed a supply. No report claims what an old folder holds.
 
-**Fix.** A reporter's supply that is not as its node signed it for this recovery is a problem of that member, who must supply again or be named. Its valid batches still count. A plan that a quorum has signed is not held up.
+**Fix.** A reporter's supply that is not as its node signed it for this recovery is a problem of that member, who must supply again or be named. Bytes after its signature count as damage too, which the first form of this fix had missed. Its valid batches still count. A plan that a quorum has signed is not held up.
 
 | Option | Why not |
 |---|---|

@@ -258,9 +258,10 @@ public final class RecoveryReview {
         }
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
-            addSupplied(member, file).ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
+            Optional<String> problem = addSupplied(member, file);
+            problem.ifPresent(text -> badSupplies.put(member, " (" + text + ")"));
             addEnds(member, file);
-            if (file.isSignedFor(own.number(), then, own.group())) {
+            if (problem.isEmpty() && file.isSignedFor(own.number(), then, own.group())) {
                 suppliers.add(member);
                 Digest report = owingASupply.get(member);
                 if (report != null && file.report().orElse(report).equals(report)) {

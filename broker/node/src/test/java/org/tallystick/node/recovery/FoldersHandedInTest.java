@@ -162,7 +162,7 @@ class FoldersHandedInTest {
         byte[] whole = Files.readAllBytes(file);
         int firstLine = RecoveryFolder.Kind.BATCHES.firstLine().length;
 
-        for (int length : List.of(0, firstLine, whole.length / 2, whole.length - 1)) {
+        for (int length : List.of(0, firstLine, whole.length / 2, whole.length - 1, whole.length + 1)) {
             Files.write(file, Arrays.copyOf(whole, length));
             assertThat(exchange.review(0).shortcomings()).containsOnlyKeys(3);
         }
