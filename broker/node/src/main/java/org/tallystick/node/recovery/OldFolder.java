@@ -70,7 +70,8 @@ public record OldFolder(Path path, int number) {
             within.stream().filter(old -> !found.contains(old)).forEach(found::add);
             if (own.equals(backup) && hasGroups(backup) && !Files.exists(backup.resolve(FolderStamp.FILE))) {
                 if (within.isEmpty()) {
-                    notes.accept(backup + " has no folder of group " + config.seat().groupId() + ".");
+                    notes.accept(
+                            backup + " has no folder of group " + config.seat().groupId() + ".");
                 }
                 continue;
             } else if (!Files.exists(own.resolve(FolderStamp.FILE))) {

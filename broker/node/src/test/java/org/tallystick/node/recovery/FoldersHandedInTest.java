@@ -116,7 +116,7 @@ class FoldersHandedInTest {
         assertThat(held).as("with " + ways).containsAll(highest.values());
     }
 
-    private void crash(int member, int group, Random dice, TreeMap<Integer, Leaf> highest) {
+    private void crash(int member, int group, Random dice, Map<Integer, Leaf> highest) {
         var records = new ArrayList<JournalRecord>();
         for (int partition = 1; partition <= 3; partition++) {
             List<Batch> all = exchange.log(group, partition, 12, 0);
