@@ -9,7 +9,7 @@ The JavaScript command and the page passed a copy with a hole, and parts without
 
 **Fix.** `Handover.judge` and `judge` in `handover.ts` are pure functions of what was found in each file. They give the verdict and the rows, and formats.md states their rules. `PeriodCoverage` and `missingFrom` are gone.
 Periods are checked first, whatever their names, so an export need remember only the batches at their edges. Remembering every batch would have taken 40 bytes for each.
-Two periods of different branches cannot make one table, so their overlap is refused.
+Two periods of different branches cannot make one table, so their overlap is refused. That was not enough: a model that read the change spliced a copy from periods that only touched (PROOF-2501). A period's start must now be the last batch of the one before. A start at a trim point shows no such hash.
 
 Names are left in two places, and in both they can only make a verdict worse. An export's bytes cannot show that a proof is missing, so one that is named as a part asks for it. And version 1 kept only in its folder's name that it is of a copy.
 The first idea was to call any gap between two periods of a topic a hole. That would have failed a folder with the first and the third quarter.

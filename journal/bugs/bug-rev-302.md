@@ -7,7 +7,7 @@
 **Cause.** The trim point of an empty partition moves on to each new checkpoint. Its time was taken for that of the last dropped message, and the latest such time cut off all other partitions.
 
 **Fix.** Where an offset is known, the offset alone decides. An export without `--since` begins at each partition's trim point, and a follower where its last period ended. The proof then names the earliest beginning that those starts prove, and a copy is continuous by offsets.
-For a time, `ExpiredMessages` also uses that no checkpoint drops what is younger than the retention. It takes the shortest that the topic has ever had from the governance log.
+For a time, `ExpiredMessages` also uses that no checkpoint drops what is younger than the retention. It takes the shortest that the topic has ever had from the governance log. A follower asks for them anew each time, since at first it missed a retention that was shortened while it waited (PROOF-2502).
 
 | Option | Why it lost or won |
 |---|---|

@@ -52,11 +52,13 @@ function pathsIn(folder: string, below = ""): string[] {
 }
 
 function pathsOf(given: string): string[] {
-  if (!statSync(given).isDirectory()) return [given, ...[`${given}.keys`].filter(existsSync)].map(normalize);
+  if (!statSync(given).isDirectory()) return [normalize(given)];
   const paths = pathsIn(given).sort();
   if (paths.length === 0) throw new Error(`${given} holds no file.`);
   return paths;
 }
+
+const withItsKeys = (path: string) => [path, ...[`${path}.keys`].filter(existsSync)];
 
 function print({ files, periods, partsWithoutProof }: JudgedFiles): void {
   for (const { name, verdict } of files) console.log(JSON.stringify({ file: name, ...verdict }));
@@ -84,7 +86,7 @@ function main([rosterFile, ...files]: string[]): number {
     const roster = readRoster(readFileSync(rosterFile, "utf8"));
     console.error(`The roster's fingerprint is ${roster.fingerprint}. Compare it with one that you trust.`);
     const handover = judgeHandover(
-      [...new Set(files.flatMap(pathsOf))].map((path) => fileAt(path)),
+      [...new Set(files.flatMap(pathsOf).flatMap(withItsKeys))].map((path) => fileAt(path)),
       roster,
     );
     print(handover);

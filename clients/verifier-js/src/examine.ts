@@ -56,9 +56,9 @@ function checkOriginal(source: Source, roster: Roster, onBatch?: OnBatch, line =
     case "tallystick-export-1\n":
       return checkExport(source, roster, onBatch);
     case "tallystick-period-1\n":
-      return { verdict: checkPeriod(rest(), roster, 1) };
+      return checkPeriod(rest(), roster, 1);
     case "tallystick-period-2\n":
-      return { verdict: checkPeriod(rest(), roster, 2) };
+      return checkPeriod(rest(), roster, 2);
     case "tallystick-evidence-1\n":
       return { verdict: checkEvidence(rest(), roster) };
     default:

@@ -34,8 +34,7 @@ function read<T>({ contents }: GivenFile, use: (source: Source) => T): T {
 export function isLeftOutOfAFolder(file: GivenFile): boolean {
   const { name } = file;
   const isNamedAsAReceipt = name.endsWith(".receipt") && !/(^|\/)\._[^/]*$/.test(name);
-  const mayBeAProof = () =>
-    isNamedAsAReceipt || (name.endsWith(".export" + KEYS) && !/(^|\/)\._/.test(name)) || read(file, beginsLikeOne);
+  const mayBeAProof = () => isNamedAsAReceipt || read(file, beginsLikeOne);
   return UNFINISHED.test(name) || (/(^|\/)\./.test(name) && !mayBeAProof());
 }
 
@@ -80,9 +79,7 @@ function examineWith(file: GivenFile, keyFile: GivenFile | undefined, roster: Ro
 /** Judges files of any kinds together, and says whether each period among them is whole. No contents make it throw. */
 export function judgeHandover(given: GivenFile[], roster: Roster): JudgedFiles {
   const byName = new Map(given.map((file) => [file.name, file]));
-  const files = given.filter(
-    ({ name }) => !(name.endsWith(".export" + KEYS) && byName.has(name.slice(0, -KEYS.length))),
-  );
+  const files = given.filter(({ name }) => !(name.endsWith(KEYS) && byName.has(name.slice(0, -KEYS.length))));
   const keysOf = (file: GivenFile) => byName.get(file.name + KEYS);
 
   // The periods say which batches of an export to remember.
@@ -96,6 +93,7 @@ export function judgeHandover(given: GivenFile[], roster: Roster): JudgedFiles {
   const exhibits = files.map((file, i): Exhibit => ({
     verdict: found[i]!.examination.verdict,
     holders: found[i]!.holders,
+    startHashes: found[i]!.examination.startHashes ?? [],
     hasKeys: keysOf(file) !== undefined,
     isNamedAsAPart: PART.test(file.name),
     liesInACopy: IN_A_COPY.test(file.name),

@@ -13,6 +13,8 @@ export interface Exhibit {
   verdict: Verdict;
   /** Of an export: by offset, for each first or last message of a period that it has. */
   holders: Map<bigint, Holder>;
+  /** Of a period, as in its `Examination`. */
+  startHashes: string[];
   hasKeys: boolean;
   isNamedAsAPart: boolean;
   /** Its folder's name says so. That counts only for a period of version 1. */
@@ -151,6 +153,23 @@ function findHolesInCopies(claims: Claim[], files: Exhibit[]): void {
   }
 }
 
+/** A period that begins where another ends must go on from that one's last batch. */
+function findSplices(claims: Claim[], shown: Shown[], files: Exhibit[]): void {
+  const endingAt = new Map<string, Shown[]>();
+  for (const one of shown) {
+    const edge = `${one.stretch.partitionId}/${one.stretch.next}`;
+    endingAt.set(edge, [...(endingAt.get(edge) ?? []), one]);
+  }
+  for (const { file, stretches } of claims) {
+    for (const { index, partitionId, first } of stretches) {
+      const start = files[file]!.startHashes[index];
+      for (const { claim, stretch, part } of endingAt.get(`${partitionId}/${first}`) ?? []) {
+        if (start && start !== files[part]!.holders.get(first - 1n)!.hash) claim.lacks.push(oneVersionOf(stretch));
+      }
+    }
+  }
+}
+
 /** Where periods overlap, the one that begins lower gives the rows. They must then be of one chain. */
 function rowsOf(shown: Shown[], hashAt: (file: number, offset: bigint) => string | undefined): Rows[] {
   const rows = new Map<Shown, Rows>();
@@ -210,6 +229,7 @@ export function judge(files: Exhibit[]): Handover {
     }
   }
   findHolesInCopies(claims, files);
+  findSplices(claims, shown, files);
   const rows = rowsOf(shown, hashAt);
   closeByLaterPeriods(claims);
   const partsWithoutProof = [...files.keys()].filter((file) => {

@@ -8,7 +8,7 @@ import { checkPlacementProof, MOST_PARTITIONS, readPlacementProof } from "./prov
 import type { Roster } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { leafHash } from "./tree.js";
-import type { PeriodVerdict } from "./verdict.js";
+import type { Examination, PeriodVerdict } from "./verdict.js";
 import { type Bytes, concat, hex, must, Reader, same, u16 } from "./wire.js";
 
 const MOST_PLACEMENTS = 64;
@@ -101,7 +101,7 @@ function reaches(after: CertifiedHeader | undefined, height: bigint, until: bigi
   return end ? end.timeMillis >= until || end.height >= height : height === 0n;
 }
 
-export function checkPeriod(afterFirstLine: Bytes, known: Roster, version: 1 | 2): PeriodVerdict {
+export function checkPeriod(afterFirstLine: Bytes, known: Roster, version: 1 | 2): Examination {
   const { since, until, setting, proofs, words, bounds, terms } = Reader.whole(afterFirstLine, (reader) =>
     readPeriod(reader, version),
   );
@@ -163,7 +163,7 @@ export function checkPeriod(afterFirstLine: Bytes, known: Roster, version: 1 | 2
       }
     }
   });
-  return {
+  const verdict: PeriodVerdict = {
     valid: true,
     kind: "period",
     conclusive: findings.every(Boolean),
@@ -180,4 +180,6 @@ export function checkPeriod(afterFirstLine: Bytes, known: Roster, version: 1 | 2
     })),
     lastHashes: offsets.map((_, index) => lastHashes.get(index) ?? ""),
   };
+  const starts = bounds.map(({ before }) => before?.headers[0]);
+  return { verdict, startHashes: starts.map((header) => (header && header.recordCount > 0 ? hex(header.hash) : "")) };
 }

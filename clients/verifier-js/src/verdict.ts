@@ -95,6 +95,8 @@ export interface Examination {
   contents?: ReceiptContents;
   /** True for a small file that is newer than the roster. */
   needsLaterRoster?: boolean;
+  /** For each of a period's partitions, the hash of the batch with the last message before it, or else nothing. */
+  startHashes?: string[];
   /** Those of an export's first and last batch. */
   times?: { firstMillis: string; lastMillis: string };
 }

@@ -21,7 +21,8 @@ import org.tallystick.ledger.roster.GroupTree;
  * @param retentions each that the topic has ever had. It is empty if those are not known for sure
  */
 record ExpiredMessages(List<LogSpan> spans, List<Retention> retentions) {
-    static ExpiredMessages ask(TallyClient client, Topic topic, List<Retention> retentions) {
+    /** The retentions are asked for last, so that they cover every trim that the spans show. */
+    static ExpiredMessages ask(TallyClient client, Topic topic, ClientProfile reader) {
         return new ExpiredMessages(
                 IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> client.spanOfOffsets(new TopicPartition(topic.name(), index)))
@@ -29,7 +30,7 @@ record ExpiredMessages(List<LogSpan> spans, List<Retention> retentions) {
                         .stream()
                         .map(span -> span.join())
                         .toList(),
-                retentions);
+                retentionsOf(topic, client, reader));
     }
 
     /** A guest is shown only the present one, and a recovery may have lost the decision on one. */

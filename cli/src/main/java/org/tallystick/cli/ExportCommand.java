@@ -154,9 +154,8 @@ final class ExportCommand implements Callable<Integer> {
     private void exportPeriod(TallyClient client, ClientProfile reader, Topic found)
             throws IOException, InterruptedException {
         PeriodOptions.Times times = period.at(client, found);
-        List<Retention> retentions = ExpiredMessages.retentionsOf(found, client, reader);
         if (follows) {
-            new ExportFollower(client, found, out, withKeys, profile.timeout(), retentions)
+            new ExportFollower(client, found, out, withKeys, profile.timeout(), reader)
                     .follow(times, period.isSinceAnAge(), pause);
             return;
         }
@@ -167,7 +166,7 @@ final class ExportCommand implements Callable<Integer> {
         SyncedFiles.createFolders(out);
         PeriodFolder folder;
         try {
-            folder = written(client, found, times, retentions);
+            folder = written(client, found, times, reader);
         } finally {
             if (isNew && PeriodFolder.filesIn(out).isEmpty()) {
                 Files.delete(out);
@@ -195,12 +194,11 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     /** All that is kept begins with the messages that are next to expire, so a trim may spoil a try. */
-    private PeriodFolder written(TallyClient client, Topic found, PeriodOptions.Times times, List<Retention> retentions)
+    private PeriodFolder written(TallyClient client, Topic found, PeriodOptions.Times times, ClientProfile reader)
             throws IOException, InterruptedException {
         for (int triesLeft = times.sinceMillis() == null ? 2 : 0; ; triesLeft--) {
             try {
-                PeriodRequest request =
-                        requestFor(client, found, times, ExpiredMessages.ask(client, found, retentions));
+                PeriodRequest request = requestFor(client, found, times, ExpiredMessages.ask(client, found, reader));
                 var folder = new PeriodFolder(client, found, request, profile.timeout());
                 folder.write(out, withKeys, allowedExtra, true);
                 return folder;

@@ -12,7 +12,6 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +29,9 @@ import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.PeriodEdges;
 import org.tallystick.client.offline.PeriodProof;
 import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedHeader;
 
 /**
@@ -53,7 +52,7 @@ final class ExportFollower {
     private final Path folder;
     private final boolean withKeys;
     private final Duration patience;
-    private final List<Retention> retentions;
+    private final ClientProfile reader;
     private Topic topic;
     private long sinceMillis;
 
@@ -67,13 +66,8 @@ final class ExportFollower {
     private boolean mustNoteItsBeginning;
 
     ExportFollower(
-            TallyClient client,
-            Topic topic,
-            Path folder,
-            boolean withKeys,
-            Duration patience,
-            List<Retention> retentions) {
-        this.retentions = retentions;
+            TallyClient client, Topic topic, Path folder, boolean withKeys, Duration patience, ClientProfile reader) {
+        this.reader = reader;
         this.client = client;
         this.topic = topic;
         this.folder = folder;
@@ -147,12 +141,11 @@ final class ExportFollower {
         Map<Integer, Long> offsets = offsetsAfterTheLast();
         String passed = "";
         if (mayPassAGap) {
-            Map<Integer, Long> kept =
-                    ExpiredMessages.ask(client, topic, retentions).firstOffsets();
+            Map<Integer, Long> kept = ExpiredMessages.ask(client, topic, reader).firstOffsets();
             passed = expiredOf(offsets, kept);
             kept.forEach((index, offset) -> offsets.merge(index, offset, Math::max));
         } else if (last == null) {
-            offsets.putAll(ExpiredMessages.ask(client, topic, retentions).firstOffsetsSince(sinceMillis));
+            offsets.putAll(ExpiredMessages.ask(client, topic, reader).firstOffsetsSince(sinceMillis));
         }
         var period =
                 new PeriodFolder(client, topic, new PeriodRequest(sinceMillis, untilMillis, offsets, true), patience);
@@ -238,7 +231,7 @@ final class ExportFollower {
 
     /** A trim that only came at a bad moment has cost nothing that was asked for. */
     private void endureOrThrowGap(ClientException gap, long endMillis) {
-        var kept = ExpiredMessages.ask(client, topic, retentions);
+        var kept = ExpiredMessages.ask(client, topic, reader);
         String expired = expiredOf(offsetsAfterTheLast(), kept.firstOffsets());
         if (!expired.isEmpty() && !mayPassAGap) {
             throw new CommandException("Part of the period has expired. The copy ends at "

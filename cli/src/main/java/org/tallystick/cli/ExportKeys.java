@@ -69,8 +69,7 @@ final class ExportKeys implements Closeable {
 
     static boolean belongsToOneOf(Set<Path> exports, Path file) {
         String name = file.toString();
-        return name.endsWith(".export" + SUFFIX)
-                && exports.contains(Path.of(name.substring(0, name.length() - SUFFIX.length())));
+        return name.endsWith(SUFFIX) && exports.contains(Path.of(name.substring(0, name.length() - SUFFIX.length())));
     }
 
     static boolean belongsToAnExport(Path file) {

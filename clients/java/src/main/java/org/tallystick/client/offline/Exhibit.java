@@ -25,6 +25,7 @@ public sealed interface Exhibit {
             boolean isOfACopy,
             @Nullable Boolean isCutByARecovery,
             List<PeriodProof.Stretch> stretches,
+            Map<Integer, Digest> startHashes,
             boolean isConclusive)
             implements Exhibit {
         static Period of(FileVerdict.OfPeriod verdict, boolean liesInACopy) {
@@ -39,6 +40,7 @@ public sealed interface Exhibit {
                     terms == null ? liesInACopy : terms.isOfACopy(),
                     terms == null ? null : terms.isCutByARecovery(),
                     proof.stretches(),
+                    proof.startHashes(),
                     verdict.isConclusive());
         }
 

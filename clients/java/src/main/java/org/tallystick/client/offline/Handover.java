@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.client.offline.PeriodProof.Stretch;
+import org.tallystick.ledger.crypto.Digest;
 
 /**
  * The verdict on some files together, by "Hand-overs" in docs/reference/formats.md. A file is known by its place in the list that was
@@ -142,6 +144,7 @@ public record Handover(
                     .filter(stretch -> stretch.count() > 0)
                     .forEach(stretch -> findPart(claim, stretch)));
             findHolesInCopies();
+            findSplices();
             List<Rows> rows = rowsOfAll();
             closeByLaterPeriods();
             List<Integer> withoutProof = IntStream.range(0, files.size())
@@ -184,6 +187,27 @@ public record Handover(
             claim.isConclusive &= best.export.isConclusive();
             claim.oldestMillis = Math.min(
                     claim.oldestMillis, best.holderOf(stretch.firstOffset()).timeMillis());
+        }
+
+        /** A period that begins where another ends must go on from that one's last batch. */
+        private void findSplices() {
+            Map<Edge, List<Shown>> endingAt = shown.stream()
+                    .collect(Collectors.groupingBy(
+                            one -> new Edge(one.stretch.partitionId(), one.stretch.nextOffset())));
+            for (Claim claim : claims) {
+                for (Stretch stretch : claim.period.stretches()) {
+                    Digest start = claim.period.startHashes().get(stretch.partitionId());
+                    for (Shown earlier :
+                            endingAt.getOrDefault(new Edge(stretch.partitionId(), stretch.firstOffset()), List.of())) {
+                        if (start != null
+                                && !start.equals(earlier.part
+                                        .holderOf(stretch.firstOffset() - 1)
+                                        .hash())) {
+                            earlier.claim.lacks.add(oneVersionOf(earlier.stretch));
+                        }
+                    }
+                }
+            }
         }
 
         /** A copy goes on by offsets. Its times may leave out a stretch in which the topic was quiet. */

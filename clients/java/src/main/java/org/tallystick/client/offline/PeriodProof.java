@@ -4,8 +4,10 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -190,6 +192,19 @@ public record PeriodProof(
             stretches.add(new Stretch(index, topic.partitionId(index), first, next, lastHash));
         }
         return List.copyOf(stretches);
+    }
+
+    /** By partition ID, the hash of the batch with the last message before the period, where it begins with that batch. */
+    Map<Integer, Digest> startHashes() {
+        TopicLayout topic = topic();
+        var hashes = new HashMap<Integer, Digest>();
+        for (int index = 0; index < bounds.size(); index++) {
+            CertifiedHeader before = bounds.get(index).before;
+            if (before != null && before.header().recordCount() > 0) {
+                hashes.put(topic.partitionId(index), before.header().hash());
+            }
+        }
+        return hashes;
     }
 
     /** No message beyond these bounds can ever get an earlier time than this. The period is final if that is its end. */

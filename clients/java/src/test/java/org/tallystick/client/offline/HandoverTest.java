@@ -60,6 +60,14 @@ class HandoverTest {
     }
 
     @Test
+    void aCopyThatIsSplicedAcrossARecoveryIsNotValid() throws IOException {
+        assertThat(judge("copy-1 lost-copy-2").isValid()).isTrue();
+        assertThat(judge("copy-1 lost-copy-2 copy-3").periods())
+                .extracting(Handover.Finding::isWhole)
+                .containsExactly(true, false, true);
+    }
+
+    @Test
     void furtherProofsAndFilesNeitherHideNorDoubleAMessage() throws IOException {
         Case one = vectors.of("", "+short.period all +all-1.export +one.receipt +last-day.period");
 

@@ -60,6 +60,7 @@ final class HandoverVectors {
         period("lost", lost, 1, 4, DAY, false);
         period("copy-1", kept, 1, 1, 0, true);
         period("copy-2", kept, 2, 3, 0, true);
+        period("lost-copy-2", lost, 2, 3, 0, true);
         period("copy-3", kept, 4, 4, 0, true);
         files.put(
                 "one.receipt", exchange.receipt(exchange.certified(kept.get(1))).encode());
@@ -155,6 +156,7 @@ final class HandoverVectors {
                 of("two-branches", "all lost"),
                 of("two-periods-apart", "short last-day"),
                 of("copy", "copy-1 copy-2 copy-3"),
+                of("copy-spliced-across-a-recovery", "copy-1 lost-copy-2 copy-3"),
                 of("copy-with-a-hole", "copy-1 copy-3"));
     }
 
