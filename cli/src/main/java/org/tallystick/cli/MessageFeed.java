@@ -116,7 +116,7 @@ sealed interface MessageFeed extends AutoCloseable {
         }
 
         private synchronized void forget(CompletableFuture<Void> ended) {
-            if (ended.equals(lastSave)) {
+            if (ended == lastSave) {
                 lastSave = CompletableFuture.completedFuture(null);
             }
         }
