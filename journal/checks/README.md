@@ -93,3 +93,8 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [forking-the-leave](forking-the-leave.md) | The leaver's fork on real processes, without its cure and with it, and three further attempts that held. |
 | [the-promise-check-with-resizes-and-mirrors](the-promise-check-with-resizes-and-mirrors.md) | The promise check with groups, distance, liars, resizes and mirrors at once, from 4 to 10 members and back, and across the upgrade from 073fec630. |
 | [final-sweeps-with-resizes](final-sweeps-with-resizes.md) | 3,338 mixed seeds on 50f5c554c, of which six failed, and a run of all 323 planted bugs shortly before |
+| [testing-the-core-at-level-4](testing-the-core-at-level-4.md) | Three runs under load and faults at 0f2f60535, with two finds. |
+| [testing-the-clients-at-level-4](testing-the-clients-at-level-4.md) | The library, the commands and the gateway at 0f2f60535, with six finds. |
+| [testing-the-tools-at-level-4](testing-the-tools-at-level-4.md) | The operator's tools at 0f2f60535, with seven finds. |
+| [breaking-the-supplies](breaking-the-supplies.md) | An attempt on the fixes of recoveries, levels and guests, which found a silent loss. |
+| [breaking-starts-mirrors-and-resizes](breaking-starts-mirrors-and-resizes.md) | An attempt on the fixes of Kafka groups' starts, mirrors and resizes, with two finds. |
