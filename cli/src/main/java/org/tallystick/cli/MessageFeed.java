@@ -107,16 +107,15 @@ sealed interface MessageFeed extends AutoCloseable {
 
         /** A failure is thrown once. If closing threw the very exception that is ending the command, that could not be reported. */
         private void saveNow() {
-            CompletableFuture<Void> save = beginSave();
             try {
-                save.join();
+                beginSave().join();
             } finally {
-                forget(save);
+                forgetEndedSave();
             }
         }
 
-        private synchronized void forget(CompletableFuture<Void> ended) {
-            if (ended == lastSave) {
+        private synchronized void forgetEndedSave() {
+            if (lastSave.isDone()) {
                 lastSave = CompletableFuture.completedFuture(null);
             }
         }
