@@ -53,7 +53,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
         }
         String sign = "recover sign recovery --authority " + files.authorityFile(0) + " --roster " + files.rosterFile();
 
-        supplyEmptyCopies(folder, files, 1, 1);
+        supplyEmptyCopies(folder, files, 1, 1, 4);
         tally(folder, sign).failedSaying("0 from group 2");
 
         // OPS-211. Whoever passes the folder on can cut the copies short, or put in those of another recovery.
@@ -62,20 +62,25 @@ class RecoverySignKnowsOfAddedGroupsTest {
                     folder.resolve("recovery/" + member + ".governance-2"), "tallystick-recovery-governance-2-1\n");
         }
         tally(folder, sign).failedSaying("0 from group 2", "governance-2 does not count");
-        supplyEmptyCopies(folder, files, 2, 7);
+        supplyEmptyCopies(folder, files, 2, 7, 4);
         tally(folder, sign).failedSaying("0 from group 2");
 
-        supplyEmptyCopies(folder, files, 2, 1);
+        // KN-48. An empty copy may be from a lost disk, so f + 1 of them do not stand for the others.
+        supplyEmptyCopies(folder, files, 2, 1, 2);
+        tally(folder, sign).failedSaying("neither restored nor emptied", "south-port, shipping-line");
+
+        supplyEmptyCopies(folder, files, 2, 1, 4);
         tally(folder, sign).succeeded();
     }
 
     /** It writes what `recover supply` would, which first waits for two minutes. */
-    private static void supplyEmptyCopies(Path folder, ExchangeFolder files, int group, int number) throws IOException {
+    private static void supplyEmptyCopies(Path folder, ExchangeFolder files, int group, int number, int members)
+            throws IOException {
         String kind = "governance-" + group;
         byte[] message = SignaturePurpose.SUPPLY.message(
                 files.roster().exchange(),
                 out -> out.string(kind).u32(number).bool(true).raw(new byte[Digest.BYTES]));
-        for (int member = 0; member < 2; member++) {
+        for (int member = 0; member < members; member++) {
             Signature signature = NodeConfig.read(files.configFile(member, group))
                     .keys()
                     .signing()
