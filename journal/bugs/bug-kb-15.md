@@ -23,3 +23,13 @@ A returning node could also fetch nothing from the peer for which a bare quorum 
 
 **Fix.** The slowest message of the story fell from 10.9 to 6.0 s with [new turns, credits and hedges](../turns-credits-and-first-messages.md), to 5.4 s with [fixed shares](../fixed-shares-for-recovery.md), and under 5 s with the changes that came beside those.
 What is left builds up during the freeze, while the five carry less than is offered. The runs on separate machines were not repeated.
+
+**It has returned.** On 6c684538e the test's seed takes 5,193 ms. Seeds 1 to 14 then ran once on each of three commits.
+
+| Commit | Mean of the slowest message | Range | Seeds over 5 s |
+|---|---|---|---|
+| 0f2f60535 | 4.5 s | 2.7 to 6.5 | 5 |
+| 4ddbb000e, which has level 5 | 4.8 s | 2.7 to 8.2 | 6 |
+| 6c684538e, which also has the fix of [KN-40](bug-kn-40.md) | 4.9 s | 2.8 to 8.2 | 7 |
+
+So the release passed by its seed, and the bug was never gone. The means differ by less than their standard error of about 0.45 s, so a small cost of KN-40's fix is neither shown nor ruled out. The test is unchanged, and fails.

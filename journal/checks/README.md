@@ -98,3 +98,5 @@ Each page reports one round of testing, one run of the promise check, or one rea
 | [testing-the-tools-at-level-4](testing-the-tools-at-level-4.md) | The operator's tools at 0f2f60535, with seven finds. |
 | [breaking-the-supplies](breaking-the-supplies.md) | An attempt on the fixes of recoveries, levels and guests, which found a silent loss. |
 | [breaking-starts-mirrors-and-resizes](breaking-starts-mirrors-and-resizes.md) | An attempt on the fixes of Kafka groups' starts, mirrors and resizes, with two finds. |
+| [breaking-the-hand-overs](breaking-the-hand-overs.md) | An attempt on the fixes of periods, followers and verdicts, with four finds, of which one is open. |
+| [checking-the-first-fixes-of-level-5](checking-the-first-fixes-of-level-5.md) | The runs of the check and the benchmark on the merged fixes, the failures, and what was not run. |
