@@ -26,10 +26,18 @@ Every run had 2,160,297 messages acknowledged and 8,641,188 delivered, and no vi
 
 The host was busy, and its waits decide these figures. They show no cost, but would hide a moderate one. The medians of the CPU time were 1,629 and 1,655 s. With the data in memory they say nothing of the further write that [KN-51](../bugs/bug-kn-51.md) adds to each sync on a disk.
 
+## Seeds, faults and scripts
+
+These ran once each on 8 cores, on the product's code of 6c684538e.
+
+- Of the 120 fresh mixed seeds from 55386000 on, 119 passed. In 55386098 the simulator itself stopped, because it named its copies' mirrors after a member that had left. That is mended.
+- `pause.yaml` and `liars.yaml` ran side by side at 2,500 messages a second, each on seven nodes, with read-back. They had 359,039 and 557,639 messages, none unanswered or undelivered, and no violation. The cores were full, so their delays say nothing. A first try of each was cut off by too short a limit on its time, and gave no verdict.
+- Twelve of the bugs' scripts found the product right: OPS-301, OPS-302, OPS-304, OPS-305, OPS-307, GW-301, GUEST-301, LIB-301, LIB-302, OUT-307, PROOF-301 and PROOF-305. Most others had run on earlier commits.
+
 ## What was not done
 
-- No sweep of fresh mixed seeds ran on the merged code. 76 seeds with resizes and about 28 with mirrors ran on parts of it.
-- `pause.yaml` and `liars.yaml` did not run, nor did the promise check, or a resize from 4 to 7 members and back.
+- The promise check did not run, nor did a resize from 4 to 7 members and back.
+- The whole check did not run again after its last mends. The formatter, the linter and the tests that had failed in the small part did, and passed.
 - About half of the new tests were not seen to fail without their fixes. For those the evidence is the script that showed the bug.
 - The planted bugs whose lines changed were only planted, and not run.
 - The gateway's fixes of late retries and of profiles, and the fixes of KN-40, KN-49, KN-51, OPS-2401, OPS-2404, OPS-2407, LIB-2402 and LIB-2403, had no attempt to break them. `anchor` and `audit` were only read.

@@ -75,9 +75,10 @@ public final class SimulatedMirror implements Network.Connection {
 
     /** One for each member, and perhaps those of the two copies. */
     public static List<MirrorAddress> allOf(Roster roster, boolean withCopies) {
+        String keeper = roster.memberName(roster.seats().min().orElseThrow());
         Stream<MirrorAddress> ofCopies = Stream.of(SimulatedCopy.values())
                 .filter(_ -> withCopies)
-                .map(copy -> new MirrorAddress(new Address("mirror", copy.port()), roster.memberName(0), "mirror"));
+                .map(copy -> new MirrorAddress(new Address("mirror", copy.port()), keeper, "mirror"));
         Stream<MirrorAddress> ofMembers = roster.seats()
                 .mapToObj(member ->
                         new MirrorAddress(new Address("mirror", member + 1), roster.memberName(member), "mirror"));
